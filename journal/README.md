@@ -62,6 +62,7 @@ product as it is.
 - [Choosing the search effort](calibration.md)
 - [Calibration that a minority cannot make costly](stable-calibration.md)
 - [Filtered search](filtered-search.md)
+- [Cells and sketches for sparse matches](cells.md)
 - [Convergence, links between clusters, and the recall promise measured as a whole](recall-convergence.md)
 - [Recall with placeholders, across data, metrics, shares and orders](placeholder-matrix.md)
 - [Filter rows: the same answer on every node](filter-rows.md)

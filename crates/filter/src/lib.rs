@@ -24,6 +24,7 @@ mod row_check;
 mod rows;
 mod segment;
 mod simplify;
+mod sketch;
 mod sort_bounds;
 mod term_batch;
 mod term_index;
@@ -34,6 +35,7 @@ mod update;
 mod word_order;
 
 pub use counts::{ChangedRows, NoChanges};
+pub use estimate::CountEstimates;
 pub use field_reader::FieldReader;
 pub use index::FilterIndex;
 pub use numeric_index::{parse_numeric, parse_numeric_key};
@@ -44,5 +46,6 @@ pub use segment::{
     DocumentFields, SEGMENT_ROW_COUNT, Segment, VectorOnlyDocument, get_segment_index,
     get_segment_rows, visit_terms,
 };
+pub use sketch::{EntryLayout, SketchFilter, SketchWriter, Sketches};
 pub use sort_bounds::{BLOCK_ROW_COUNT, BoundOrder, KeyEncoder, SortPrefix, get_block_rows};
 pub use update::{DefaultHoldPolicy, HoldPolicy, RowUpdate, update_filters};

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::ops::{Bound, ControlFlow, Range, RangeBounds};
 use std::sync::Arc;
 use vecgraft_filter::{
-    CompiledFilter, DefaultHoldPolicy, DocumentFields, FilterIndex, IndexReader, RowUpdate,
-    SEGMENT_ROW_COUNT, get_segment_index, update_filters,
+    CompiledFilter, DefaultHoldPolicy, DocumentFields, EntryLayout, FilterIndex, IndexReader,
+    RowUpdate, SEGMENT_ROW_COUNT, SketchWriter, get_segment_index, update_filters,
 };
 use vecgraft_model::{
     ElementType, FieldDefinition, FieldKind, Filter, IndexDefinition, Metric, VectorAlgorithm,
@@ -405,4 +405,67 @@ fn reject_unknown_fields_and_wrong_types() {
         get_error("number"),
         "ERR field 'number' has type NUMERIC, but the query uses it as TAG"
     );
+}
+
+/// Orders `ROWS` backward.
+struct ReversedLayout;
+
+impl EntryLayout for ReversedLayout {
+    fn get_page_count(&self) -> usize {
+        ROWS.len() / 64
+    }
+
+    fn find_entry(&self, row: u32) -> Option<usize> {
+        Some((ROWS.end - 1 - row) as usize)
+    }
+
+    fn find_row(&self, entry: usize) -> Option<u32> {
+        Some(ROWS.end - 1 - entry as u32)
+    }
+}
+
+#[test]
+fn select_every_match_and_few_other_rows_by_sketches_while_values_drift() {
+    let mut random = StdRng::seed_from_u64(3);
+    let (definition, mut source) = (create_definition(), create_source());
+    let mut index = FilterIndex::new(Arc::new(definition.clone()), None);
+    let mut writer = SketchWriter::new(&index, &ReversedLayout);
+    let pages = Vec::from_iter(0..ReversedLayout.get_page_count() as u32);
+    for first_timestamp in [None, Some(1.7e12)] {
+        for step in 0..30_000 {
+            let (row, mut document) = (random.random_range(ROWS), generate_document(&mut random));
+            if let Some(timestamp) = first_timestamp {
+                document.values[1] = Some((timestamp + f64::from(step)).to_string());
+            }
+            update_row(&mut index, row, source.documents.get(&row), Some(&document));
+            source.documents.insert(row, document);
+            writer.update_rows(&index, &ReversedLayout, &[row]);
+        }
+        let count_other_rows = |filter: &Filter| {
+            let compiled = CompiledFilter::compile_filter(filter, &definition).unwrap();
+            let mut masks = vec![u64::MAX; pages.len()];
+            (writer.get_sketches().convert_filter(&compiled)).select_entries(&pages, &mut masks);
+            let is_other_row = |&(&row, document): &(&u32, &Document)| {
+                let entry = ReversedLayout.find_entry(row).unwrap();
+                let is_selected = masks[entry / 64] >> (entry % 64) & 1 == 1;
+                let is_match = evaluate_directly(filter, &source, row, document);
+                assert!(is_selected || !is_match, "row {row} and {filter:?}");
+                is_selected != is_match
+            };
+            source.documents.iter().filter(is_other_row).count()
+        };
+        (0..150).for_each(|_| _ = count_other_rows(&generate_filter(&mut random, 2)));
+        let tags = Vec::from_iter((0..40).map(|index| format!("t{index}").into()));
+        count_other_rows(&Filter::Tag {
+            attribute: "tag".into(),
+            tags,
+        });
+        let range = Filter::Numeric {
+            attribute: "number".into(),
+            lower: Bound::Excluded(first_timestamp.map_or(7.0, |timestamp| timestamp + 25_000.0)),
+            upper: Bound::Unbounded,
+        };
+        assert!(count_other_rows(&range) < 10);
+        assert!(count_other_rows(&Filter::Not(range.into())) < 10);
+    }
 }

@@ -63,7 +63,7 @@ impl Graph {
 
     /// Returns whether `delta` keeps the quantizers and the recode cursor that the graph has.
     pub fn can_merge_delta(&self, delta: &[u8]) -> bool {
-        decode_versioned::<Preamble, CodeChange>(delta).is_ok_and(|(preamble, _, _)| {
+        decode_versioned::<Preamble, CodeChange>(delta).is_ok_and(|(preamble, ..)| {
             preamble.quantizer_change.is_none()
                 && (self.view.load().find_recoded_slots(&preamble.header)).is_none()
         })
@@ -94,6 +94,7 @@ impl Graph {
         if actual != expected {
             return Err(GraphError::Diverged { expected, actual });
         }
+        self.load_cell_members();
         let Some((expected, digests)) = code_digests else {
             return Ok(());
         };
@@ -140,18 +141,19 @@ impl Graph {
         let mut recode_steps = Vec::new();
         for delta in deltas {
             recode_steps.extend(RecodeStep::find(delta, &view)?);
-            delta.preamble.update_view(&mut view, &self.config)?;
+            delta.update_view(&mut view, &self.config)?;
         }
         self.reserve_slots(&view);
         let view = Arc::new(view);
         match history_bytes {
-            Some(bytes) => self.append_step(&deltas[0].edits, view.clone(), bytes),
+            Some(bytes) => self.append_step(&deltas[0], view.clone(), bytes),
             None => self.end_history(),
         }
         let lists = Vec::from_iter(deltas.iter().map(|delta| &delta.edits[..]));
         map_node_ranges(&lists, |lists| {
             self.rows.apply_edits(lists.iter().copied().flatten())
         });
+        self.apply_cell_changes(deltas, &view);
         recode_steps
             .retain(|step| (view.list_code_tables()).any(|codes| Arc::ptr_eq(codes, &step.codes)));
         // The steps of one table cover distinct slots.

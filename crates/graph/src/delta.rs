@@ -1,13 +1,15 @@
 //! The encoding of a delta.
 //!
 //! ```text
-//! delta = version:u8  preamble:postcard  code_change:postcard  digest:u64  row*
+//! delta = version:u8  preamble:postcard  code_change:postcard  cell_changes:postcard  digest:u64  row*
 //! row   = node_gap:varint  (link_count << 3 | state_tag):varint  (column:u8  word:u32)*
 //! ```
 //! Rows ascend: a node is the previous node plus 1 plus `node_gap`. `state_tag` is 0, or the new
-//! state plus 1. Fixed-width integers are little-endian. Version 1 has no `code_change`.
+//! state plus 1. Fixed-width integers are little-endian. Version 1 has no `code_change`, and versions 1
+//! and 2 have no `cell_changes`.
 
 use crate::GraphError;
+use crate::cells::table::CellChanges;
 use crate::code_digests::CodeDigests;
 use crate::codes::CodeTable;
 use crate::config::Config;
@@ -59,7 +61,10 @@ impl Preamble {
             Some(QuantizerChange::Begin(quantizer)) => {
                 view.next_codes = Some(Arc::new(CodeTable::new(quantizer.clone(), config)?));
             }
-            Some(QuantizerChange::Switch) => view.codes = view.next_codes.take(),
+            Some(QuantizerChange::Switch) => {
+                view.codes = view.next_codes.take();
+                view.cells.centroids.remove_centroids(view.codes.as_deref());
+            }
             None => {}
         }
         Ok(())
@@ -84,6 +89,7 @@ pub struct Delta<'a> {
     pub preamble: Preamble,
     /// `None` in version 1, where each node computes the replacement codes from its vectors.
     pub code_change: Option<CodeChange<'a>>,
+    pub cell_changes: CellChanges,
     /// The graph's digest after this delta.
     pub digest: u64,
     /// Sorted by node, with at most one edit per cell and a node's state edit last.
@@ -134,10 +140,11 @@ fn push_varint(bytes: &mut Vec<u8>, value: u32) {
 pub fn encode_delta(
     preamble: &Preamble,
     code_change: &CodeChange,
+    cell_changes: &CellChanges,
     digest: u64,
     parts: &[EncodedRows],
 ) -> Vec<u8> {
-    let mut bytes = encode_versioned(&(preamble, code_change));
+    let mut bytes = encode_versioned(&(preamble, code_change, cell_changes));
     bytes.extend_from_slice(&digest.to_le_bytes());
     let mut next_node = 0;
     for part in parts.iter().filter(|part| !part.nodes.is_empty()) {
@@ -149,6 +156,11 @@ pub fn encode_delta(
 }
 
 impl<'a> Delta<'a> {
+    pub fn update_view(&self, view: &mut View, config: &Config) -> Result<(), GraphError> {
+        self.preamble.update_view(view, config)?;
+        (view.cells).apply_changes(&self.cell_changes, view.codes.as_deref())
+    }
+
     pub fn get_code_digests(&self) -> Option<CodeDigests> {
         self.code_change.as_ref()?.digests
     }
@@ -171,6 +183,7 @@ impl<'a> Delta<'a> {
             delta.edits = merged.edits;
             let entry_points = &mut delta.preamble.entry_points;
             *entry_points = entry_points.take().or(merged.preamble.entry_points);
+            delta.cell_changes = merged.cell_changes.append_changes(delta.cell_changes);
             merged = delta;
         }
         Ok(merged)
@@ -178,11 +191,19 @@ impl<'a> Delta<'a> {
 
     /// Checks that every node, column, link and state is in range.
     pub fn decode_bytes(bytes: &'a [u8], row_width: usize) -> Result<Self, GraphError> {
-        let (preamble, code_change, bytes): (Preamble, _, _) = decode_versioned(bytes)?;
+        let (preamble, code_change, cell_changes, bytes): (Preamble, _, _, _) =
+            decode_versioned(bytes)?;
         preamble
             .header
             .validate_bounds(preamble.entry_points.as_deref().unwrap_or_default())?;
         let slot_count = preamble.header.counts.slot_count;
+        if let Some((node, _)) =
+            (cell_changes.assignments.iter()).find(|(node, _)| *node >= slot_count)
+        {
+            return Err(GraphError::from_malformed(format!(
+                "node {node} has a cell, but is not below slot_count {slot_count}"
+            )));
+        }
         let report_truncation = || GraphError::from_malformed("the delta is truncated");
         let (digest, mut bytes) = bytes.split_first_chunk().ok_or_else(report_truncation)?;
         let mut edits = Vec::with_capacity(bytes.len() / LINK_EDIT_BYTES);
@@ -224,6 +245,7 @@ impl<'a> Delta<'a> {
         Ok(Self {
             preamble,
             code_change,
+            cell_changes,
             digest: u64::from_le_bytes(*digest),
             edits,
         })

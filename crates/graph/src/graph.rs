@@ -1,5 +1,7 @@
 //! The graph and its accessors.
 
+use crate::CellMembers;
+use crate::cells::table::{CellTable, CellView};
 use crate::code_digests::CodeDigests;
 use crate::codes::CodeTable;
 use crate::config::Config;
@@ -22,6 +24,8 @@ pub(crate) const SAMPLED_POINT_COUNT: usize = 256;
 pub struct Graph {
     pub(crate) config: Config,
     pub(crate) rows: Rows,
+    pub(crate) cells: CellTable,
+    pub(crate) cell_members: OnceLock<Arc<CellMembers>>,
     pub(crate) view: ArcSwap<View>,
     pub(crate) version: ArcSwap<GraphVersion>,
     /// Those of the last delta or header.
@@ -42,6 +46,7 @@ pub(crate) struct View {
     pub codes: Option<Arc<CodeTable>>,
     /// The table that is being filled to replace `codes`.
     pub next_codes: Option<Arc<CodeTable>>,
+    pub cells: CellView,
 }
 
 impl View {
@@ -70,7 +75,7 @@ impl View {
         let hashes = [&self.codes, &self.next_codes]
             .map(|codes| codes.as_ref().map(|codes| codes.quantizer_hash));
         let entry_hash = xxhash_rust::xxh3::xxh3_64(bytemuck::cast_slice(&self.entry_points));
-        hash_value(&(self.header, entry_hash, hashes))
+        hash_value(&(self.header, entry_hash, hashes)).wrapping_add(self.cells.compute_digest())
     }
 }
 
@@ -81,6 +86,8 @@ impl Graph {
         Self {
             config,
             rows: Rows::new(config.row_width),
+            cells: CellTable::default(),
+            cell_members: OnceLock::new(),
             view: ArcSwap::default(),
             version: ArcSwap::default(),
             code_digests: Mutex::default(),
@@ -134,11 +141,14 @@ impl Graph {
         SlotState::from_byte(self.rows.get_state(node.0))
     }
 
-    /// Returns the digest of links, states and header.
+    /// Returns the digest of links, states, cells and header.
     pub fn get_digest(&self) -> u64 {
-        self.rows
+        let view = self.view.load();
+        let cell_difference = self
+            .cells
             .get_digest()
-            .wrapping_add(self.view.load().compute_digest())
+            .wrapping_sub(view.cells.table_digest);
+        (self.rows.get_digest().wrapping_add(cell_difference)).wrapping_add(view.compute_digest())
     }
 
     /// Returns the size of one code, or 0 if searches use full-precision vectors only.
@@ -159,7 +169,11 @@ impl Graph {
         let slot_bytes = self.config.row_width * size_of::<u32>() + size_of::<u8>() + code_bytes;
         // A quantizer's matrix has a row of one byte for each element for each 4 bits of a code.
         let matrix_bytes = 2 * code_bytes * self.config.format.dimension as usize;
-        u64::from(view.header.counts.slot_count) * slot_bytes as u64 + matrix_bytes as u64
+        let slot_count = view.header.counts.slot_count;
+        let cell_bytes = (self.get_cell_members())
+            .map_or(0, |members| members.get_memory_bytes(slot_count))
+            + view.cells.centroids.get_memory_bytes();
+        u64::from(slot_count) * slot_bytes as u64 + (matrix_bytes + cell_bytes) as u64
     }
 
     /// Lists the slots to use for inserts: free ones, then new ones. Changes nothing.

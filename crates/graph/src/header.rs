@@ -1,11 +1,12 @@
 //! The replicated state of a graph besides its rows. Every delta overwrites it.
 
 use crate::GraphError;
+use crate::cells::table::CellChanges;
 use crate::rows::DEAD_STATES;
 use serde::{Deserialize, Serialize};
 
 /// Version of the delta and header encodings. It is their first byte.
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 /// The first byte of the input of `hash_value`. Stored link digests depend on it.
 const HASH_PREFIX: u8 = 1;
 
@@ -118,23 +119,29 @@ pub fn encode_versioned(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT_VERSION]).expect("encoding into a vector cannot fail")
 }
 
-/// Decodes the output of [`encode_versioned`] for `(Value, Addition)`, and returns the bytes after
-/// it too. Version 1 has no `Addition`.
-pub fn decode_versioned<'a, Value: Deserialize<'a>, Addition: Deserialize<'a>>(
+type DecodedParts<'a, Value, Codes> = (Value, Option<Codes>, CellChanges, &'a [u8]);
+
+/// Decodes the output of [`encode_versioned`] for `(Value, Codes, CellChanges)`, and returns the bytes after
+/// it too. Version 1 has only the first part, and version 2 the first two.
+pub fn decode_versioned<'a, Value: Deserialize<'a>, Codes: Deserialize<'a>>(
     bytes: &'a [u8],
-) -> Result<(Value, Option<Addition>, &'a [u8]), GraphError> {
-    let decoded = match bytes.split_first() {
-        Some((1, rest)) => postcard::take_from_bytes(rest).map(|(value, rest)| (value, None, rest)),
-        Some((&FORMAT_VERSION, rest)) => postcard::take_from_bytes(rest)
-            .map(|((value, addition), rest)| (value, Some(addition), rest)),
-        Some((version, _)) => {
-            return Err(GraphError::from_malformed(format!(
-                "format version is {version}: expected 1 to {FORMAT_VERSION}"
-            )));
-        }
-        None => return Err(GraphError::from_malformed("the input is empty")),
-    };
-    decoded.map_err(GraphError::from_malformed)
+) -> Result<DecodedParts<'a, Value, Codes>, GraphError> {
+    fn take_part<'a, Part: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<Part, GraphError> {
+        let part;
+        (part, *bytes) = postcard::take_from_bytes(bytes).map_err(GraphError::from_malformed)?;
+        Ok(part)
+    }
+    let (&version, mut bytes) =
+        (bytes.split_first()).ok_or_else(|| GraphError::from_malformed("the input is empty"))?;
+    if !(1..=FORMAT_VERSION).contains(&version) {
+        return Err(GraphError::from_malformed(format!(
+            "format version is {version}: expected 1 to {FORMAT_VERSION}"
+        )));
+    }
+    let value = take_part(&mut bytes)?;
+    let codes = (version >= 2).then(|| take_part(&mut bytes)).transpose()?;
+    let cells = (version >= 3).then(|| take_part(&mut bytes)).transpose()?;
+    Ok((value, codes, cells.unwrap_or_default(), bytes))
 }
 
 pub fn hash_value(value: &impl Serialize) -> u64 {

@@ -6,7 +6,9 @@
 //! Invariant: a step is appended, or the list is ended, before any cell is written. So a search that
 //! reads a cell and then the list knows the value that the cell had at its version.
 
+use crate::cells::CellId;
 use crate::codes::CodeTable;
+use crate::delta::Delta;
 use crate::graph::View;
 use crate::old_links::OldLinks;
 use crate::row_edits::map_node_ranges;
@@ -38,6 +40,8 @@ struct Step {
     /// It omits the rows of free slots, which are empty and unreachable.
     old_links: OldLinks,
     old_states: Vec<(u32, u8)>,
+    /// The live nodes that it has moved or deleted, and their cells.
+    old_cells: Vec<(u32, CellId)>,
     /// The slots that later records can overwrite, and their codes under the preceding view.
     freed_nodes: Vec<u32>,
     freed_codes: Vec<CodeLine>,
@@ -164,10 +168,10 @@ impl Graph {
         (old_links, old_states, freed_nodes)
     }
 
-    /// Saves what the `edits` of one delta will replace. `next_view` is the view after it.
-    pub(crate) fn append_step(&self, edits: &[Edit], next_view: Arc<View>, bytes: &HistoryBytes) {
+    /// Saves what `delta` will replace. `next_view` is the view after it.
+    pub(crate) fn append_step(&self, delta: &Delta, next_view: Arc<View>, bytes: &HistoryBytes) {
         let (version, mut freed_codes) = (self.version.load(), Vec::new());
-        let ranges = map_node_ranges(&[edits], |lists| self.read_old_values(lists[0]));
+        let ranges = map_node_ranges(&[&delta.edits], |lists| self.read_old_values(lists[0]));
         let (old_links, old_states, freed_nodes): (Vec<_>, Vec<_>, Vec<_>) =
             ranges.into_iter().collect();
         let old_links = OldLinks::new(old_links.concat());
@@ -176,15 +180,21 @@ impl Graph {
             (freed_nodes.iter())
                 .for_each(|&node| freed_codes.extend_from_slice(codes.get_code(node)));
         }
+        let moved_nodes = (delta.cell_changes.assignments.iter().map(|&(node, _)| node))
+            .chain(old_states.iter().map(|&(node, _)| node))
+            .filter(|&node| self.rows.is_live(node) && self.get_cell_members().is_some());
+        let old_cells = Vec::from_iter(moved_nodes.map(|node| (node, self.cells.get_cell(node))));
         let byte_count = size_of::<(GraphVersion, View)>()
             + old_links.get_memory_bytes()
             + size_of_val(&old_states[..])
+            + size_of_val(&old_cells[..])
             + size_of_val(&freed_nodes[..])
             + size_of_val(&freed_codes[..]);
         bytes.0.fetch_add(byte_count, Relaxed);
         let step = Step {
             old_links,
             old_states,
+            old_cells,
             freed_nodes,
             freed_codes,
             next_version: GraphVersion::new(next_view),
@@ -209,6 +219,7 @@ struct ReplacedValues {
     /// The pinned version and the later ones that have a step.
     versions: Vec<Arc<GraphVersion>>,
     states: HashMap<u32, u8>,
+    cells: HashMap<u32, CellId>,
     /// An index into `versions`, and one into that step's `freed_nodes`.
     codes: HashMap<u32, (usize, usize)>,
     /// The columns and words of the first `merged_count` steps. The later steps are searched one by
@@ -290,6 +301,9 @@ impl PinnedGraph {
             for &(node, state) in &step.old_states {
                 replaced.states.entry(node).or_insert(state);
             }
+            for &(node, cell) in &step.old_cells {
+                replaced.cells.entry(node).or_insert(cell);
+            }
             // A code table is not written after it has been replaced.
             if get_codes(version) == get_codes(&self.version) {
                 for (index, &node) in step.freed_nodes.iter().enumerate() {
@@ -325,6 +339,22 @@ impl PinnedGraph {
         let is_live = |&(node, state): &(u32, u8)| get_old_state(node).unwrap_or(state) == LIVE;
         nodes.clear();
         nodes.extend((slots.zip(states).filter(is_live)).map(|(node, _)| NodeId(node)));
+    }
+
+    /// Replaces `cells`, the current ones of `nodes`, by those at the version if the nodes were live then.
+    pub(crate) fn restore_cells(&self, nodes: impl Iterator<Item = u32>, cells: &mut [CellId]) {
+        if let Some(replaced) = self.read_new_steps().filter(|old| !old.cells.is_empty()) {
+            for (node, cell) in nodes.zip(cells) {
+                *cell = replaced.cells.get(&node).copied().unwrap_or(*cell);
+            }
+        }
+    }
+
+    /// Calls `visit` for each node that has left its cell since the version, with that cell.
+    pub(crate) fn visit_moved_nodes(&self, mut visit: impl FnMut(u32, CellId)) {
+        if let Some(replaced) = self.read_new_steps() {
+            (replaced.cells.iter()).for_each(|(&node, &cell)| visit(node, cell));
+        }
     }
 
     /// Replaces `words`, a copy of the current row of a used slot, by the row at the version.

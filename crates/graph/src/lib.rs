@@ -10,6 +10,7 @@
 //! - The code of a live or dead slot is a function of its vector and of the header.
 
 mod apply;
+mod cells;
 mod code_digests;
 mod codes;
 mod config;
@@ -29,6 +30,7 @@ mod source;
 mod training;
 mod verify;
 
+pub use cells::members::CellMembers;
 pub use error::GraphError;
 pub use graph::Graph;
 pub use header::SlotCounts;
@@ -39,8 +41,8 @@ pub use plan::{
 };
 pub use rows::SlotState;
 pub use search::{
-    ESCALATION_FACTOR, EXPANSION_BYTE_COUNT, Neighbor, NodeFilter, Ranking, SearchCosts,
-    SearchMethod, SearchQuery, SearchScratch, SearchWork,
+    ESCALATION_FACTOR, EXPANSION_BYTE_COUNT, FilterSize, FilteredPlan, MatchSource, Neighbor,
+    NodeFilter, Ranking, SearchCosts, SearchMethod, SearchQuery, SearchScratch, SearchWork,
 };
 pub use snapshot::{CapturedHeader, CodeSection};
 pub use source::VectorSource;

@@ -1,8 +1,11 @@
 //! Copies a graph's header, rows and codes out and in.
 //!
 //! A chunk of rows is the link words of each slot, little-endian, followed by one state byte per
-//! slot. A chunk may be torn by a concurrent `apply`; redoing the overlapping deltas repairs it.
+//! slot, and from version 3 on by a 16-bit cell per slot unless the graph is flat.
+//! A chunk may be torn by a concurrent `apply`; redoing the overlapping deltas repairs it.
 
+use crate::cells::CellId;
+use crate::cells::table::CellView;
 use crate::code_digests::CodeDigests;
 use crate::codes::CodeTable;
 use crate::graph::View;
@@ -31,18 +34,22 @@ pub struct CapturedHeader {
     entry_points: Arc<[u32]>,
     quantizers: [Option<Quantizer>; 2],
     code_digests: CodeDigests,
+    cells: CellView,
     matrix_bytes: usize,
 }
 
 impl CapturedHeader {
-    /// Returns the size of the quantizers' matrices, which are most of the encoded header.
+    /// Returns the size of the quantizers' matrices and the centroids, which are most of the encoded header.
     pub fn get_matrix_bytes(&self) -> usize {
-        self.matrix_bytes
+        self.matrix_bytes + self.cells.centroids.get_memory_bytes()
     }
 
     pub fn encode_header(&self) -> Vec<u8> {
         let header = (self.header, &*self.entry_points, &self.quantizers);
-        encode_versioned(&(header, self.code_digests))
+        let cells = self
+            .cells
+            .create_changes(self.cells.centroids.export_changes());
+        encode_versioned(&(header, self.code_digests, cells))
     }
 }
 
@@ -64,6 +71,7 @@ impl Graph {
             quantizers: [&view.codes, &view.next_codes]
                 .map(|codes| codes.as_ref().map(|codes| codes.quantizer.clone())),
             code_digests: self.get_code_digests(),
+            cells: view.cells.clone(),
             matrix_bytes,
         }
     }
@@ -71,7 +79,7 @@ impl Graph {
     /// Creates a graph whose rows and codes are still to be loaded, in any order and in parallel.
     pub fn from_header(options: &VectorOptions, bytes: &[u8]) -> Result<Self, GraphError> {
         let graph = Self::new(options);
-        let (header, code_digests, _) = decode_versioned(bytes)?;
+        let (header, code_digests, cell_changes, _) = decode_versioned(bytes)?;
         let (header, entry_points, quantizers): (Header, Vec<u32>, [Option<Quantizer>; 2]) = header;
         graph.store_code_digests(code_digests);
         header.validate_bounds(&entry_points)?;
@@ -80,13 +88,15 @@ impl Graph {
                 .map(|quantizer| CodeTable::new(quantizer, &graph.config).map(Arc::new))
                 .transpose()
         });
-        let view = View {
+        let mut view = View {
             header,
             entry_points: entry_points.into(),
             norm_bands: Arc::default(),
             codes: codes?,
             next_codes: next_codes?,
+            cells: CellView::default(),
         };
+        (view.cells).apply_changes(&cell_changes, view.codes.as_deref())?;
         graph.reserve_slots(&view);
         graph.store_view(Arc::new(view));
         Ok(graph)
@@ -94,26 +104,38 @@ impl Graph {
 
     /// Returns the bytes that `export_rows` writes for each slot.
     pub fn get_row_bytes(&self) -> usize {
+        self.get_link_bytes() + usize::from(!self.config.is_flat()) * size_of::<CellId>()
+    }
+
+    /// Returns the bytes of the links and the state of one slot.
+    fn get_link_bytes(&self) -> usize {
         self.config.row_width * WORD_BYTES + 1
     }
 
-    /// Appends the links and states of `slots` to `output`. Panics if they exceed the slot count.
+    /// Appends the links, states and cells of `slots` to `output`. Panics if they exceed the slot count.
     pub fn export_rows(&self, slots: Range<u32>, output: &mut Vec<u8>) {
         output.reserve(slots.len() * self.get_row_bytes());
-        self.rows.export_bytes(slots, output);
+        self.rows.export_bytes(slots.clone(), output);
+        if !self.config.is_flat() {
+            self.cells.export_bytes(slots, output);
+        }
     }
 
     /// Fills `slots` with the output of `export_rows`, and adds them to the digest, which is right
     /// only if they were empty. The values are checked by `verify`, after the redo.
     pub fn import_rows(&self, slots: Range<u32>, bytes: &[u8]) -> Result<(), GraphError> {
         let slot_count = self.get_counts().slot_count;
-        if slots.end > slot_count || bytes.len() != slots.len() * self.get_row_bytes() {
+        let lengths =
+            [self.get_link_bytes(), self.get_row_bytes()].map(|bytes| slots.len() * bytes);
+        if slots.end > slot_count || !lengths.contains(&bytes.len()) {
             return Err(GraphError::from_malformed(format!(
                 "{} bytes are not the rows of slots {slots:?} with slot_count {slot_count}",
                 bytes.len()
             )));
         }
-        self.rows.import_bytes(slots, bytes);
+        let (link_bytes, cell_bytes) = bytes.split_at(lengths[0]);
+        self.rows.import_bytes(slots.clone(), link_bytes);
+        self.cells.import_bytes(slots, cell_bytes);
         Ok(())
     }
 

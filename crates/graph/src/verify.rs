@@ -79,6 +79,7 @@ impl Graph {
         let nodes = (0..self.get_counts().slot_count).into_par_iter();
         let digest = nodes.map(hash_row).reduce(|| 0, u64::wrapping_add);
         (self.rows).add_to_digest(digest.wrapping_sub(self.rows.get_digest()));
+        self.cells.recompute_digest(self.get_counts().slot_count);
         self.store_code_digests(Some(self.compute_code_digests()));
     }
 

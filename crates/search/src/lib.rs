@@ -12,6 +12,7 @@
 mod changed_rows;
 mod exact;
 mod filtered;
+mod match_source;
 mod missed_nodes;
 mod nearest;
 mod order;

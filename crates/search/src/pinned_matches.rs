@@ -8,7 +8,7 @@ use crate::{Interruption, Search};
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use roaring::RoaringBitmap;
-use vecgraft_filter::{ChangedRows, DocumentFields, get_segment_rows};
+use vecgraft_filter::{ChangedRows, CountEstimates, DocumentFields, get_segment_rows};
 use vecgraft_model::{IndexDefinition, NodeId, TableId};
 use vecgraft_state::Store;
 use vecgraft_state::pin::{ChangeAddress, ReadError, UndoReader};
@@ -93,6 +93,11 @@ impl PinnedMatches<'_> {
         Ok(())
     }
 
+    /// Returns the matches whose documents had changed by the last `read_changes`.
+    pub fn get_changed_matches(&self) -> &RoaringBitmap {
+        &self.matching_nodes
+    }
+
     /// Corrects `matches`, which the filter index has retained of `nodes`.
     pub fn correct_retained(&self, nodes: &[NodeId], matches: &mut Vec<NodeId>) {
         let is_changed = |node: &NodeId| self.changed_nodes.contains_key(&node.0);
@@ -131,12 +136,12 @@ impl PinnedMatches<'_> {
     }
 
     /// Returns the estimate that the filter index gave at the position.
-    pub fn estimate_match_count(
+    pub fn estimate_counts(
         &mut self,
         store: &Store,
         undo: &mut UndoReader,
         ranges: &[RangeMatches],
-    ) -> Result<f64, Interruption> {
+    ) -> Result<CountEstimates, Interruption> {
         let (plan, table) = (self.plan, self.table);
         let reader = &mut PartitionReader::open_reader(store, plan, ranges)?;
         let member_count = table.graph.get_version().get_counts().live_count;
@@ -146,7 +151,7 @@ impl PinnedMatches<'_> {
             undo,
             result: Ok(()),
         };
-        let estimate = (plan.filter).estimate_earlier_count(reader, index_size, &mut changes);
+        let estimate = (plan.filter).estimate_earlier_counts(reader, index_size, &mut changes);
         changes.result?;
         reader.finish_step().map(|()| estimate)
     }

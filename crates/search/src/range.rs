@@ -13,7 +13,6 @@ use vecgraft_model::{CommandError, Filter, TableId};
 use vecgraft_state::effort::{EffortLevels, MEASURED_NEIGHBOR_COUNTS, SearchKind, plan_traversal};
 use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::pin::ReadError;
-use vecgraft_state::search_cost::compute_traversal_budget;
 
 /// Bounds the memory of one term at about 100 MB.
 const MAX_RANGE_MATCH_COUNT: usize = 4_000_000;
@@ -137,7 +136,10 @@ impl Search<'_> {
                 pinned,
                 ..query
             };
-            if compute_traversal_budget(&query, f64::from(live_count), 0).is_none() {
+            if query
+                .compute_traversal_budget(f64::from(live_count), 0)
+                .is_none()
+            {
                 break;
             }
             let source = ClauseSource::new(self.store, self.undo, clause);

@@ -5,10 +5,14 @@ use vecgraft_graph::SearchWork;
 
 /// The name and the description of each counter. Those of the methods come first, in the order of
 /// `SearchMethod`.
-const COUNTERS: [(&str, &str); 7] = [
+const COUNTERS: [(&str, &str); 8] = [
     (
         "search_code_traversal",
         "Searches that followed links by code.",
+    ),
+    (
+        "search_cell_search",
+        "Filtered searches that read the matches in the nearest cells.",
     ),
     (
         "search_vector_traversal",
@@ -26,7 +30,7 @@ const COUNTERS: [(&str, &str); 7] = [
         "Full vectors that searches have measured.",
     ),
 ];
-const METHOD_COUNT: usize = 4;
+const METHOD_COUNT: usize = 5;
 
 static TOTALS: [AtomicU64; COUNTERS.len()] = [const { AtomicU64::new(0) }; COUNTERS.len()];
 

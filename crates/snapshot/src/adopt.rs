@@ -186,6 +186,7 @@ impl AdoptGraph for Store {
             .fold(0, u64::wrapping_add);
         compare_digest("link", cursor.digests.links, digest).map_err(create_failure)?;
         self.state.write().adopt_graphs(graphs);
+        self.refresh_sketches();
         Ok(())
     }
 }

@@ -6,7 +6,7 @@
 //!    - Write vectors and codes to slots that no visible document refers to, check their digest,
 //!      and change the shared graphs.
 //!    - Write the documents, their labels and their filter rows (`slices`).
-//! 3. Under the publish lock, change the catalog, the cursor and the graph versions.
+//! 3. Update the sketches. Under the publish lock, change the catalog, the cursor and the graph versions.
 //! 4. Change the graphs that this node plans itself. Until then searches find the new documents in
 //!    the undo log.
 //!
@@ -211,6 +211,8 @@ impl Store {
         let next_mode = graph_result
             .as_ref()
             .map_or(GraphMode::Stale, |()| graph_mode);
+        let sketched_tables = writer.access.read_state(State::list_sketched_tables);
+        sketched_tables.update_sketches(&writer.inserted_rows);
         publish_run(writer, run, tables, next_mode);
         drop(exclusive_state);
         self.limit_graph_history();

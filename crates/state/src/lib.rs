@@ -30,6 +30,7 @@ pub mod replay;
 pub mod reply_budget;
 mod scrub;
 pub mod search_cost;
+pub mod sketches;
 pub mod slices;
 pub mod store;
 pub mod table;

@@ -36,6 +36,7 @@ impl Store {
             return Ok(());
         };
         state.undo_log.end_list();
+        (state.tables.iter()).for_each(|table| table.sketches.discard_sketches());
         self.started_index.store(last_index, Ordering::SeqCst);
         let (mut run, mut resume_index) = (Vec::new(), None);
         let entry_bytes: usize = entries.iter().map(|(_, bytes)| bytes.len()).sum();

@@ -14,16 +14,6 @@ use vecgraft_model::{Filter, KnnClause, SearchRequest, VectorAlgorithm};
 
 /// A scan of at most this many nodes skips the codes: re-ranking would read a tenth of the vectors.
 pub const MAX_EXACT_NODE_COUNT: usize = 256;
-/// A distance costs about 30 ns in a traversal, and 10 ns in a scan, whose reads are in order.
-const TRAVERSAL_COST_RATIO: f64 = 3.0;
-/// Each term of a filter adds this fraction to the cost of a traversal, which checks one measured
-/// node in seven against every term. A scan reads the terms' posting lists instead.
-const TERM_COST_FRACTION: f64 = 0.05;
-/// Distances that an unfiltered traversal computes per unit of beam width.
-const DISTANCES_PER_WIDTH: f64 = 25.0;
-/// A filtered traversal is tried if a scan costs more than this many unfiltered ones. Even a narrow
-/// filter may match everything near the query, and a traversal finds out early if it does not.
-const MIN_SCAN_COST_RATIO: f64 = 2.0;
 
 /// Nodes. Insertion into a wider beam is so slow that an exact search replaces it.
 const MAX_BEAM_WIDTH: f64 = 16_384.0;
@@ -64,20 +54,6 @@ pub fn is_traversal_useful(table: &Table, live_count: u32, beam_width: f64) -> b
         && beam_width <= MAX_BEAM_WIDTH
         && f64::from(live_count) * vector_bytes as f64 > EXACT_BYTE_COUNT
         && scan_cost > traversal_cost
-}
-
-/// Returns the distances of a traversal that cost as much as a scan of the codes of `match_count`
-/// nodes, or `None` if a traversal for `query` is not worth trying. Its filter has `term_count` terms.
-pub fn compute_traversal_budget(
-    query: &SearchQuery,
-    match_count: f64,
-    term_count: usize,
-) -> Option<usize> {
-    let cost_ratio = TRAVERSAL_COST_RATIO * (1.0 + TERM_COST_FRACTION * term_count as f64);
-    let max_distance_count = match_count / cost_ratio;
-    let unfiltered_count = get_nominal_width(query) * DISTANCES_PER_WIDTH;
-    (max_distance_count > MIN_SCAN_COST_RATIO * unfiltered_count)
-        .then_some(max_distance_count as usize)
 }
 
 impl Store {

@@ -113,6 +113,8 @@ pub(crate) struct SliceWriter<'a> {
     is_parallel: bool,
     policy: &'a dyn HoldPolicy,
     pub changed_ids: Vec<DocumentId>,
+    /// The rows of node filters that have got a document.
+    pub inserted_rows: Vec<(FilterId, u32)>,
     /// For [`Keyspace::remove_empty_filters`](crate::keyspace::Keyspace::remove_empty_filters).
     pub emptied_filters: Vec<FilterId>,
 }
@@ -131,6 +133,7 @@ impl<'a> SliceWriter<'a> {
             is_parallel,
             policy,
             changed_ids: Vec::new(),
+            inserted_rows: Vec::new(),
             emptied_filters: Vec::new(),
         }
     }
@@ -187,6 +190,8 @@ impl<'a> SliceWriter<'a> {
         old_documents.index_nodes(changes);
         let (old_documents, mut slot_rows) = (Arc::new(old_documents), Vec::new());
         let (node_rows, slot_rows) = (&old_documents.node_rows[..], &mut slot_rows);
+        let insertions = node_rows.iter().filter(|change| change.is_insertion);
+        (self.inserted_rows).extend(insertions.map(|change| (change.filter_id, change.row)));
         let changed_ids = &mut self.changed_ids;
         let step_documents = self.appends_steps.then(|| old_documents.clone());
         let updates = self.access.write_state(move |state| {

@@ -7,6 +7,7 @@
 use crate::catalog::TableEntry;
 use crate::effort::Calibration;
 use crate::keyspace::DocumentId;
+use crate::sketches::TableSketches;
 use arc_swap::ArcSwapOption;
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub struct Table {
     pub labels: AtomicTable<AtomicU64>,
     /// `None` once the index is dropped. Replaced by a rebuild or by adopting the shared graph.
     pub graph: ArcSwapOption<Graph>,
+    pub sketches: TableSketches,
     /// Measured on a graph that this node has built itself.
     pub local_calibration: ArcSwapOption<Calibration>,
 }
@@ -45,6 +47,7 @@ impl Table {
             vectors: VectorTable::new(storage, entry.id, entry.options.format.get_byte_count()),
             labels: AtomicTable::new(1),
             graph: ArcSwapOption::new(graph),
+            sketches: TableSketches::default(),
             local_calibration: ArcSwapOption::empty(),
         }
     }
@@ -153,11 +156,10 @@ impl Table {
 
     pub fn get_memory_bytes(&self) -> u64 {
         let label_bytes = u64::from(self.get_slot_count()) * size_of::<AtomicU64>() as u64;
-        let graph_bytes = self
-            .graph
-            .load()
-            .as_ref()
-            .map_or(0, |graph| graph.get_memory_bytes());
+        let graph_bytes = self.graph.load().as_ref().map_or(0, |graph| {
+            let count_sketch_bytes = |members: &Arc<_>| self.sketches.get_memory_bytes(members);
+            graph.get_memory_bytes() + graph.get_cell_members().map_or(0, count_sketch_bytes) as u64
+        });
         let fixed_bytes = MIN_TABLE_BYTES * u64::from(self.get_slot_count() > 0);
         fixed_bytes + label_bytes + graph_bytes + self.vectors.get_memory_bytes()
     }

@@ -36,7 +36,8 @@ impl Store {
             Ok(()) => state.finish_torn_copy(),
             Err(_) => state.graph_mode = GraphMode::Stale,
         }
-        result
+        drop(state);
+        result.map(|()| self.refresh_sketches())
     }
 }
 

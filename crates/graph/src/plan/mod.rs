@@ -4,6 +4,7 @@ mod audit;
 mod audit_queue;
 mod batch;
 mod candidates;
+mod cell_batch;
 mod deadline;
 mod entry_points;
 mod hint;
@@ -34,7 +35,7 @@ pub use planned_graph::PlannedGraph;
 pub use retraining::Training;
 
 use crate::code_digests::{hash_code, hash_new_code};
-use crate::delta::{CodeChange, Preamble, encode_delta};
+use crate::delta::{CodeChange, Preamble, QuantizerChange, encode_delta};
 use crate::graph::View;
 use crate::header::{Header, Sweep};
 use crate::rows::{Edit, FREE, LIVE};
@@ -42,6 +43,7 @@ use crate::source::collect_vectors;
 use crate::{Graph, GraphError, VectorSource};
 use audit_queue::AuditState;
 use batch::Batch;
+use cell_batch::LinkedBatch;
 use new_points::InsertMark;
 use pending::EditIndex;
 use rayon::prelude::*;
@@ -148,7 +150,9 @@ impl Graph {
     }
 
     fn has_pending_delta(&self, view: &View, training: Training<'_>) -> bool {
-        view.header.sweep != Sweep::Idle || self.has_training_step(view, training)
+        view.header.sweep != Sweep::Idle
+            || self.has_training_step(view, training)
+            || self.has_due_cells(view)
     }
 
     fn has_training_step(&self, view: &View, training: Training<'_>) -> bool {
@@ -200,6 +204,7 @@ impl Graph {
             && findings.is_empty()
             && step.next_sweep == view.header.sweep
             && !self.has_training_step(view, request.training)
+            && !self.can_refresh_cells(view)
         {
             queues.digests[1] = old_digest;
             if queues.audits.is_finished() {
@@ -254,6 +259,13 @@ impl Graph {
         };
         let mut next_view = view.clone();
         preamble.update_view(&mut next_view, &self.config)?;
+        let linked_batch = &LinkedBatch {
+            batch: &batch,
+            choices: &changes.choices,
+        };
+        let switches_codes = matches!(preamble.quantizer_change, Some(QuantizerChange::Switch));
+        let cell_changes = self.plan_cell_changes(view, linked_batch, switches_codes);
+        (next_view.cells).apply_changes(&cell_changes, next_view.codes.as_deref())?;
         let parts = changes.encode_rows(&batch, are_hints_pruned);
         let rows_digest = (parts.iter().map(|part| part.digest_change))
             .fold(base.get_rows_digest(), u64::wrapping_add);
@@ -285,7 +297,7 @@ impl Graph {
             .into_iter()
             .map(|part| (part.rows, part.edits))
             .unzip();
-        let bytes = encode_delta(&preamble, &code_change, digest, &rows);
+        let bytes = encode_delta(&preamble, &code_change, &cell_changes, digest, &rows);
         batch.points.mark = InsertMark::from_header(&header);
         let effects = DeltaEffects {
             view: Arc::new(next_view),

@@ -87,7 +87,7 @@ impl<'a> PlannedGraph<'a> {
         let delta = Delta::decode_bytes(delta, self.graph.config.row_width)?;
         self.check_code_change(&delta, inserts)?;
         let mut view = View::clone(&self.view);
-        delta.preamble.update_view(&mut view, &self.graph.config)?;
+        delta.update_view(&mut view, &self.graph.config)?;
         let digest_change = split_into_tasks(&delta.edits, TASK_EDIT_COUNT, |edit| edit.node)
             .map(|edits| {
                 run_vectorized(
@@ -96,7 +96,10 @@ impl<'a> PlannedGraph<'a> {
                 )
             })
             .reduce(|| 0, u64::wrapping_add);
+        let cell_change = (self.graph.cells).compute_digest_change(&delta.cell_changes.assignments);
+        let cell_digest = self.view.cells.table_digest.wrapping_add(cell_change);
         let actual = (self.get_rows_digest())
+            .wrapping_add(cell_digest.wrapping_sub(view.cells.table_digest))
             .wrapping_add(digest_change)
             .wrapping_add(view.compute_digest());
         match delta.digest {

@@ -22,6 +22,7 @@ pub(crate) mod traversal;
 mod work;
 
 pub use budget::{ESCALATION_FACTOR, EXPANSION_BYTE_COUNT};
+pub use filtered::{FilterSize, FilteredPlan, MatchSource};
 pub use ranking::Ranking;
 pub(crate) use row_reader::RowReader;
 pub use work::{SearchMethod, SearchWork};
@@ -30,7 +31,7 @@ use crate::graph::View;
 use crate::norm_bands::{NormBands, compute_norm};
 use crate::{Graph, PinnedGraph, VectorSource};
 use coarse::CoarseSearch;
-use filtered::FilteredTraversal;
+use filtered::{CellScan, FilteredTraversal};
 use probe::{CodeScratch, ExactProbe, ExactScratch};
 use refining_probe::RefiningBuffers;
 use scan::Scan;
@@ -84,6 +85,10 @@ pub struct SearchQuery<'a> {
 }
 
 impl SearchQuery<'_> {
+    fn get_scan_width(&self) -> usize {
+        (self.result_count.saturating_mul(SCAN_WIDTH_PER_RESULT)).saturating_add(MIN_SCAN_WIDTH)
+    }
+
     /// The margin grows with the effort, so that effort alone can raise recall to any target.
     fn get_ranking_margin(&self) -> f32 {
         let relative_width = self.get_beam_width() as f32 / self.result_count.max(10) as f32;
@@ -140,6 +145,7 @@ pub struct SearchScratch {
     refining_buffers: RefiningBuffers,
     merge_buffers: MergeBuffers,
     scan: Scan,
+    cell_scan: CellScan,
     ranking: Ranking,
     is_exact: bool,
     is_exhausted: bool,
@@ -300,8 +306,7 @@ impl Graph {
         };
         scratch.work.record_method(SearchMethod::CodeScan);
         let (scan, ranking) = (&mut scratch.scan, &mut scratch.ranking);
-        let width = (query.result_count.saturating_mul(SCAN_WIDTH_PER_RESULT))
-            .saturating_add(MIN_SCAN_WIDTH);
+        let width = query.get_scan_width();
         scratch.code.visit_lowered_probe(rows, codes, |probe| {
             scan.scan_nodes(probe, rows, nodes, width);
         });

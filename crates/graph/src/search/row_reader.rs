@@ -1,5 +1,7 @@
 //! How a search reads states, links and codes: at a pinned version, or as they are now.
 
+use crate::cells::CellId;
+use crate::cells::table::CellTable;
 use crate::codes::CodeTable;
 use crate::config::{LINE_WORD_COUNT, MAX_ROW_WIDTH};
 use crate::graph::View;
@@ -63,6 +65,24 @@ impl RowReader<'_> {
     #[inline(always)]
     pub fn is_live(self, node: u32) -> bool {
         self.get_state(node) == LIVE
+    }
+
+    /// Returns the cell of each of `nodes`. That of a node that is not live is unspecified.
+    pub fn read_cells(
+        self,
+        table: &CellTable,
+        nodes: impl Iterator<Item = u32> + Clone,
+    ) -> Vec<CellId> {
+        let mut cells = Vec::from_iter(nodes.clone().map(|node| table.get_cell(node)));
+        self.pinned
+            .inspect(|pinned| pinned.restore_cells(nodes, &mut cells));
+        cells
+    }
+
+    /// Call it after reading the members of cells. See [`PinnedGraph::visit_moved_nodes`].
+    pub fn visit_moved_nodes(self, visit: impl FnMut(u32, CellId)) {
+        self.pinned
+            .inspect(|pinned| pinned.visit_moved_nodes(visit));
     }
 
     /// Returns the link words of `node`, which are the start of `buffer`.

@@ -5,6 +5,8 @@
 pub enum SearchMethod {
     /// It followed links by code, and read full vectors in one round.
     CodeTraversal,
+    /// It read the codes of a filter's matches in the nearest cells, and followed the links among them.
+    CellSearch,
     /// It followed links by full vector.
     VectorTraversal,
     /// It read the codes of all candidates, and full vectors in one round.

@@ -210,7 +210,7 @@ fn link_the_rows_again_that_an_earlier_release_emptied() {
     header[link_check_offset] = 0;
     let slots = 0..VECTOR_COUNT as u32;
     table.graph.export_rows(slots.clone(), &mut rows);
-    let row_bytes = table.graph.get_row_bytes() - 1;
+    let row_bytes = table.graph.get_max_link_count() * size_of::<u32>();
     for row in rows.chunks_mut(row_bytes).take(VECTOR_COUNT).skip(1) {
         // The ring link stays, and one link to node 0, which is a placeholder.
         row[4..].fill(0);

@@ -158,7 +158,9 @@ fn report_each_kind_of_damage_and_search_without_a_crash() {
         damaged_rows.push(row.clone());
         damaged_rows.last_mut().unwrap().as_chunks_mut().0[column] = word.to_le_bytes();
     }
-    damaged_rows.extend([0, 2, 9].map(|state| [&row[..row.len() - 1], &[state]].concat()));
+    // The state precedes the 2 bytes of the cell.
+    let (links, cell) = (&row[..row.len() - 3], &row[row.len() - 2..]);
+    damaged_rows.extend([0, 2, 9].map(|state| [links, &[state], cell].concat()));
     for damaged_row in damaged_rows {
         table.graph.import_rows(5..6, &damaged_row).unwrap();
         table.graph.recompute_digest();

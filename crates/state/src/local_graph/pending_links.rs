@@ -46,6 +46,7 @@ impl Store {
         let Some(result) = run_background_step(&self.state.read().tables) else {
             return Ok(false);
         };
+        self.refresh_sketches();
         self.finish_graphs(result).map(|()| true)
     }
 
@@ -58,6 +59,7 @@ impl Store {
         while result.is_ok() && !links.is_empty() {
             result = links.link_batch(&tables);
         }
+        self.refresh_sketches();
         self.finish_graphs(result)
     }
 }

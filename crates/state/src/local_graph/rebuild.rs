@@ -101,6 +101,7 @@ impl Rebuild<'_> {
             }
             return false;
         }
+        self.store.refresh_sketches();
         let mut state = self.store.state.write();
         state.graph_mode = match state.sum_link_digests() == state.cursor.digests.links {
             true => GraphMode::Shared,

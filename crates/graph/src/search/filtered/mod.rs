@@ -1,13 +1,19 @@
 //! Searches among the nodes that a filter accepts.
 //!
-//! A search traverses all nodes, accepted or not, until it has passed its last result by a margin.
-//! It never answers from a part of the accepted nodes: if passing the nearer nodes costs too much,
-//! it stops without a result, and the caller scans the accepted nodes.
+//! A traversal expands all nodes, accepted or not, until it has passed its last result by a margin. If
+//! that costs too much, it stops without a result, and the caller searches cells or scans the accepted
+//! nodes, as `cost` decides.
 //! `journal/filtered-search.md` has the measurements behind the constants.
 
+mod cell_order;
+mod cell_scan;
+mod cell_search;
+mod cost;
 mod frontier;
 mod traversal;
 
+pub(super) use cell_scan::CellScan;
+pub use cost::{FilterSize, FilteredPlan};
 pub use traversal::FilteredTraversal;
 
 use super::coarse::CoarseSearch;
@@ -17,7 +23,7 @@ use super::task::SearchTask;
 use super::traversal::Ending;
 use super::{Neighbor, NodeFilter, SearchMethod, SearchQuery, SearchScratch};
 use crate::config::MAX_ROW_WIDTH;
-use crate::{Graph, VectorSource};
+use crate::{CellMembers, Graph, VectorSource};
 use std::cell::RefCell;
 use traversal::{Budget, Task};
 use vecgraft_model::NodeId;
@@ -35,6 +41,22 @@ const CLUSTER_WIDTH_FACTOR: f32 = 2.0;
 const CLUSTER_RANK_FACTOR: usize = 12;
 /// A traversal pauses for a coarse one after this many distances, which is about 40 expansions.
 const PAUSE_DISTANCE_COUNT: usize = 1024;
+
+/// The ways in which a cell search finds the matches of a filter at its pinned position.
+pub trait MatchSource: NodeFilter {
+    /// May clear the bits of `masks`, one for each of `pages` of `members`, but not that of a match whose
+    /// document and entry have stayed since the position.
+    fn select_entries(&mut self, members: &CellMembers, pages: &[u32], masks: &mut [u64]);
+
+    /// Appends the matches whose documents have changed since the position.
+    fn append_changed_matches(&mut self, nodes: &mut Vec<u32>);
+
+    /// Calls `visit` with all matches, in parts of a bounded length.
+    fn visit_matches(&mut self, visit: &mut dyn FnMut(&[NodeId]));
+
+    /// Returns whether the caller will discard the results, so that the search can end.
+    fn has_failed(&self) -> bool;
+}
 
 fn measure_cohesion(traversal: &FilteredTraversal, task: &mut Task<impl NodeFilter>) -> f32 {
     let (mut targets, row) = (Vec::new(), &mut [0; MAX_ROW_WIDTH]);

@@ -1,0 +1,104 @@
+//! Orders all cells by how near to a query their members can be expected.
+
+use crate::cells::CellId;
+use crate::cells::centroids::Centroids;
+use vecgraft_distance::{CodeQuery, Measure, run_vectorized};
+
+/// A cell counts as nearer than its centroid by this fraction of its radius.
+const RADIUS_FRACTION: f32 = 0.3;
+/// Cells are sorted by the bits of a float above this many, which tell differences of 3% apart.
+const KEY_SHIFT: u32 = 18;
+const KEY_COUNT: usize = 1 << (u32::BITS - 1 - KEY_SHIFT);
+
+#[derive(Default)]
+pub(super) struct CellOrder {
+    /// Nearest first. Those without a centroid precede all others.
+    pub cells: Vec<CellId>,
+    /// The inverse of `cells`.
+    ranks: Vec<u16>,
+    scores: Vec<f32>,
+    distances: Vec<f32>,
+    key_counts: Vec<u32>,
+}
+
+impl CellOrder {
+    /// A cell that the ordered centroids lack ranks last.
+    #[inline]
+    pub fn get_rank(&self, cell: CellId) -> usize {
+        (self.ranks.get(usize::from(cell))).map_or(self.cells.len() - 1, |&rank| rank.into())
+    }
+
+    pub fn rank_cells(&mut self, centroids: &Centroids, query: &CodeQuery) {
+        run_vectorized(
+            #[inline(always)]
+            || {
+                self.compute_scores(centroids, query);
+                self.sort_cells();
+            },
+        );
+    }
+
+    #[inline(always)]
+    fn compute_scores(&mut self, centroids: &Centroids, query: &CodeQuery) {
+        let (scores, measure) = (&mut self.scores, query.get_measure());
+        let radius_weight = RADIUS_FRACTION
+            * match measure {
+                Measure::InnerProduct => query.compute_norm(),
+                Measure::Cosine => std::f32::consts::FRAC_1_SQRT_2,
+                _ => 1.0,
+            };
+        scores.clear();
+        centroids.measure_cells(
+            query,
+            &mut self.distances,
+            #[inline(always)]
+            |distances, radii| {
+                let start = scores.len();
+                scores.extend_from_slice(distances);
+                for (score, radius) in scores[start..].iter_mut().zip(radii) {
+                    let distance = match measure {
+                        Measure::InnerProduct => *score,
+                        _ => score.abs().sqrt(),
+                    };
+                    *score = distance - radius_weight * radius;
+                }
+            },
+        );
+    }
+
+    /// A counting sort by the logarithm of the difference from the least score, which needs no scale.
+    #[inline(always)]
+    fn sort_cells(&mut self) {
+        let mut minima = [f32::INFINITY; 16];
+        for scores in self.scores.as_chunks::<16>().0 {
+            for (minimum, &score) in minima.iter_mut().zip(scores) {
+                *minimum = if score.is_finite() & (score < *minimum) {
+                    score
+                } else {
+                    *minimum
+                };
+            }
+        }
+        let least_score = minima.into_iter().fold(f32::INFINITY, f32::min);
+        self.ranks.resize(self.scores.len(), 0);
+        for (key, &score) in self.ranks.iter_mut().zip(&self.scores) {
+            let difference = if score > least_score {
+                score - least_score
+            } else {
+                0.0
+            };
+            *key = (difference.to_bits() >> KEY_SHIFT) as u16;
+        }
+        self.key_counts.clear();
+        self.key_counts.resize(KEY_COUNT, 0);
+        let (counts, mut rank) = (&mut self.key_counts[..KEY_COUNT], 0);
+        (self.ranks.iter()).for_each(|&key| counts[usize::from(key) % KEY_COUNT] += 1);
+        (counts.iter_mut()).for_each(|count| rank += std::mem::replace(count, rank));
+        self.cells.resize(self.scores.len(), 0);
+        for (cell, key) in self.ranks.iter_mut().enumerate() {
+            let rank = &mut counts[usize::from(*key) % KEY_COUNT];
+            (self.cells[*rank as usize], *key) = (cell as CellId, *rank as u16);
+            *rank += 1;
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! Cell searches while a graph grows, drifts and is copied.
+
+use crate::harness::{Generator, Table, Vector, create_options, create_query};
+use rand::RngExt;
+use std::sync::Arc;
+use vecgraft_graph::{
+    CellMembers, FilterSize, Graph, HistoryBytes, MatchSource, Neighbor, NodeFilter, PinnedGraph,
+    SearchQuery, SearchScratch,
+};
+use vecgraft_model::{Metric, NodeId};
+
+const DIMENSION: usize = 64;
+const NODE_COUNT: usize = 40_000;
+const CLUSTER_COUNT: usize = 50;
+const RESULT_COUNT: usize = 10;
+
+struct Source<'a> {
+    /// Sorted.
+    matches: &'a [NodeId],
+    /// Without them a search lists the matches once it has measured enough other nodes.
+    has_sketches: bool,
+}
+
+impl NodeFilter for Source<'_> {
+    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
+        nodes.retain(|node| self.matches.binary_search(node).is_ok());
+    }
+}
+
+impl MatchSource for Source<'_> {
+    fn select_entries(&mut self, members: &CellMembers, pages: &[u32], masks: &mut [u64]) {
+        for (&page, mask) in pages.iter().zip(masks).filter(|_| self.has_sketches) {
+            let is_match = |&index: &usize| {
+                (members.find_node(page as usize * 64 + index))
+                    .is_some_and(|node| self.matches.binary_search(&NodeId(node)).is_ok())
+            };
+            *mask = (0..64).filter(is_match).map(|index| 1 << index).sum();
+        }
+    }
+
+    fn append_changed_matches(&mut self, _: &mut Vec<u32>) {}
+
+    fn visit_matches(&mut self, visit: &mut dyn FnMut(&[NodeId])) {
+        visit(self.matches);
+    }
+
+    fn has_failed(&self) -> bool {
+        false
+    }
+}
+
+/// Returns the results, and the number of codes that the search has measured.
+fn search_cells(
+    table: &Table,
+    pinned: Option<&PinnedGraph>,
+    vector: &[f32],
+    mut source: Source,
+) -> (Vec<Neighbor>, usize) {
+    let match_count = source.matches.len() as f64;
+    let size = &FilterSize {
+        match_count,
+        listed_count: 0.0,
+        selected_count: match_count,
+        check_count: 1,
+    };
+    let query = SearchQuery {
+        pinned,
+        slack: 0.26,
+        ..create_query(vector, RESULT_COUNT, 64)
+    };
+    let (graph, scratch) = (
+        pinned.map_or(&table.graph, |pinned| pinned.get_graph()),
+        &mut SearchScratch::default(),
+    );
+    let found = graph
+        .search_cells(query, &mut source, size, &table.vectors, scratch)
+        .map(<[_]>::to_vec);
+    let found = found.unwrap_or_else(|| {
+        graph
+            .scan(query, source.matches, &table.vectors, scratch)
+            .to_vec()
+    });
+    (found, scratch.take_work().code_count)
+}
+
+/// Checks the recall among every third live node, that sketches change no result, and that a search
+/// among all nodes ends early.
+#[track_caller]
+fn check_searches(table: &Table, queries: &[Vector]) {
+    let live_nodes = &table.list_live_nodes();
+    let matches = &Vec::from_iter(live_nodes.iter().copied().step_by(3));
+    let (mut found_count, mut code_count) = (0, 0);
+    for vector in queries {
+        let expected = &table.rank_exactly(vector, matches)[..RESULT_COUNT];
+        let [(found, _), (listed, _)] = [true, false].map(|has_sketches| {
+            search_cells(
+                table,
+                None,
+                vector,
+                Source {
+                    matches,
+                    has_sketches,
+                },
+            )
+        });
+        assert_eq!(found, listed);
+        found_count += expected.iter().filter(|hit| found.contains(hit)).count();
+        let source = Source {
+            matches: live_nodes,
+            has_sketches: false,
+        };
+        code_count += search_cells(table, None, vector, source).1 / queries.len();
+    }
+    let recall = found_count as f64 / (RESULT_COUNT * queries.len()) as f64;
+    assert!(
+        recall >= 0.98 && code_count < live_nodes.len(),
+        "recall is {recall}, and code_count is {code_count} for {} nodes",
+        live_nodes.len()
+    );
+}
+
+struct Clusters {
+    generator: Generator,
+    centers: Vec<Vector>,
+}
+
+impl Clusters {
+    fn new(seed: u64, offset: f32) -> Self {
+        let mut generator = Generator::new(DIMENSION as u32, seed);
+        let mut centers =
+            Vec::from_iter((0..CLUSTER_COUNT).map(|_| generator.generate_noise(DIMENSION, 1.0)));
+        centers
+            .iter_mut()
+            .flatten()
+            .for_each(|value| *value += offset);
+        Self { generator, centers }
+    }
+
+    fn generate_vectors(&mut self, count: usize) -> Vec<Vector> {
+        let mut vectors = self.generator.generate_vectors(count);
+        for vector in &mut vectors {
+            let center = &self.centers[self.generator.rng.random_range(0..CLUSTER_COUNT)];
+            (vector.iter_mut().zip(center)).for_each(|(value, center)| *value += center);
+        }
+        vectors
+    }
+
+    fn build_table(&mut self, metric: Metric) -> Table {
+        let table = Table::new(create_options(DIMENSION as u32, metric));
+        table.insert_vectors(&self.generate_vectors(NODE_COUNT), 2000);
+        table.finish_pending_work();
+        table
+    }
+}
+
+/// Without `has_cells` it copies what format version 2 stores.
+fn copy_graph(table: &Table, has_cells: bool) -> Graph {
+    let (mut header, mut rows) = (table.graph.export_header(), Vec::new());
+    let slots = 0..table.graph.get_counts().slot_count;
+    table.graph.export_rows(slots.clone(), &mut rows);
+    if !has_cells {
+        header[0] = 2;
+        rows.truncate(rows.len() - slots.len() * size_of::<u16>());
+    }
+    let graph = Graph::from_header(&table.options, &header).unwrap();
+    graph.import_rows(slots, &rows).unwrap();
+    graph.compute_codes(&table.vectors);
+    graph.verify().unwrap();
+    assert_eq!(graph.get_digest() == table.graph.get_digest(), has_cells);
+    graph
+}
+
+#[test]
+fn keep_recall_through_an_upgrade_and_a_change_of_the_quantizer() {
+    let mut clusters = Clusters::new(1, 0.0);
+    let mut table = clusters.build_table(Metric::L2);
+    let queries = clusters.generate_vectors(30);
+    check_searches(&table, &queries);
+
+    table.graph = copy_graph(&table, false);
+    assert!(table.graph.has_pending_work());
+    table.finish_pending_work();
+    check_searches(&table, &queries);
+
+    let get_quantizer_hash = || table.graph.list_code_sections()[0].unwrap().quantizer_hash;
+    let (old_hash, mut new_clusters) = (get_quantizer_hash(), Clusters::new(2, 3.0));
+    for deletes in table.list_live_nodes().chunks(2000) {
+        table.write_batch(&new_clusters.generate_vectors(deletes.len()), deletes);
+    }
+    table.finish_pending_work();
+    assert_ne!(get_quantizer_hash(), old_hash);
+    check_searches(&table, &new_clusters.generate_vectors(30));
+}
+
+#[test]
+fn find_isolated_matches_and_keep_the_results_of_a_pinned_version() {
+    let mut clusters = Clusters::new(3, 0.0);
+    let table = clusters.build_table(Metric::InnerProduct);
+    let isolated_vectors = Clusters::new(4, 0.5).generate_vectors(20);
+    let isolated_nodes = table.insert_vectors(&isolated_vectors, 1);
+    let matches = &table.list_live_nodes();
+    let search_vector = |pinned, vector: &Vector| {
+        search_cells(
+            &table,
+            pinned,
+            vector,
+            Source {
+                matches,
+                has_sketches: true,
+            },
+        )
+        .0
+    };
+    for (vector, node) in isolated_vectors.iter().zip(isolated_nodes) {
+        assert!(
+            search_vector(None, vector)
+                .iter()
+                .any(|hit| hit.node == node)
+        );
+    }
+
+    let queries = clusters.generate_vectors(30);
+    check_searches(&table, &queries);
+    let expected = Vec::from_iter(queries.iter().map(|vector| search_vector(None, vector)));
+    let replica = Arc::new(copy_graph(&table, true));
+    replica.load_cell_members().unwrap();
+    let pinned = &PinnedGraph::new(replica.clone());
+    // These deletes start no sweep, so no slot is reused.
+    for deletes in matches[..400].chunks(50) {
+        let record = table.write_batch(&clusters.generate_vectors(2000), deletes);
+        (record.inserts.iter()).for_each(|(node, vector)| replica.set_code(*node, vector));
+        (replica.apply_unpublished(&[&record.delta], &table.vectors, &HistoryBytes::default()))
+            .unwrap();
+        replica.publish_version();
+    }
+    let actual = queries
+        .iter()
+        .map(|vector| search_vector(Some(pinned), vector));
+    assert_eq!(Vec::from_iter(actual), expected);
+}
