@@ -50,6 +50,8 @@ product as it is.
 - [Backfill and drops: logical at one position, physical in the background](catalog-versions-and-sweep.md)
 - [Searching a batch's neighbors ahead of its plan](write-lookahead.md)
 - [Shortening the serial path of a small batch](write-serial-path.md)
+- [Planning batches while earlier ones commit](planning-ahead.md)
+- [A record carries only the fields that changed](document-patches.md)
 - [Pruning on interleaved codes](graph-pruning.md)
 - [Where a key's version lives](versioned-writes.md)
 

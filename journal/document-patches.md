@@ -32,3 +32,11 @@ whole document overwrites whatever is there. A change of one field lands on a ve
 
 A patch is the difference of two encoded documents, so every command gets one without code of its own: `HSET`, `HDEL`, `HINCRBY`,
 `EXPIRE`, `WITHVERSION`, and a new vector beside an unchanged payload.
+
+## Result
+
+A record with one changed number beside a payload of 1,500 bytes has under 100 bytes, of which about 45 are the record's header. Time was
+measured only together with [planning ahead](planning-ahead.md).
+
+A shorter log would make checkpoints rarer, and a restart would redo many times as many writes. So a write counts as at least 256 bytes
+toward the next checkpoint.

@@ -47,3 +47,29 @@ These were measured only together, because no idle machine was available for eac
 |---|---|---|
 | 3 ms | 13.2 ms | 6.6 ms |
 | 50 ms | 86.9 ms | 59.0 ms |
+
+## Result
+
+`scripts/compare_binaries.py --rows 400k --sections write voters --seconds 3` at 768 dimensions, on an idle machine with 32 EPYC cores
+without AVX-512, of which the primary had 16. Ranges of three alternating runs; the bulk load ran once. Commit fcf37e7 precedes the
+cheaper pruning and the smaller parallel tasks of 629b2de.
+
+| Measure | 0.3.0 | fcf37e7 | fcf37e7 at 1.5M × 128, one run |
+|---|---|---|---|
+| Field-only writes/s | 91,000 to 109,000 | 194,000 to 215,000 | 230,000 |
+| Churn writes/s | 19,700 to 21,300 | 25,600 to 26,600 | 43,100 |
+| Bulk load, documents/s | 17,800 | 20,200 | 36,600 |
+| p99 at 15,000 churn writes/s, ms | 239 to 267 | 20 to 27 | 14 |
+| The same during a checkpoint; its slowest write | 165 to 248; 278 | 18 to 23; 33 | 8.9; 14 |
+| p99 at 50,000 price writes/s, ms | 76 to 140 | 12 to 15 | 6.5 |
+| Three voters: p99 of that churn; of those price writes | 338 to 463; 110 to 167 | 51 to 74; 12 to 17 | |
+
+| Limit | Measured | Distance |
+|---|---|---|
+| Serial time of a field update | About 3.6 µs on the planning thread, mostly the commands | The thread is 73% busy at the highest rate, and otherwise waits for the publish lock and its helpers. Only commands in parallel would go much further. |
+| Total CPU of an insert | About 610 µs at 768 dimensions and 350 µs at 128, over half of it the neighbor search | 16 cores allow 26,000 and 46,000/s, of which the load reaches four fifths. The pipeline cannot close the gap to 80,000 and 150,000 on 32 cores. |
+| Serial time of a churn write in a small batch | 45 µs or more, of which the graph takes about two thirds | The thread is at least 68% busy at 15,000/s, which probably sets that p99. |
+| Round trip of 3 ms, at 2,000 churn writes/s and 128 dimensions | p50 of 10.6 ms through a Python proxy; 3.2 ms without it at 768 dimensions | A write takes one round trip, as the 50 ms above show. The proxy's share of the other 4 ms was not separated. |
+
+The p99 of three voters under churn is unexplained. Not tried: giving the lookahead threads a short time slice, so that a burst of
+repair jobs cannot delay them, and checking a record on another thread while the next is planned.
