@@ -1,4 +1,5 @@
-//! Queries from another embedding model, most of whose norm lies outside the quantizer's basis.
+//! Queries from another embedding model, most of whose norm lies outside the quantizer's basis, and
+//! the budgets that bound hard queries.
 
 use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use rand::seq::SliceRandom;
@@ -9,6 +10,17 @@ use vecgraft_model::Metric;
 const DIMENSION: usize = 768;
 const VECTOR_COUNT: usize = 20_000;
 const QUERY_COUNT: usize = 60;
+/// Expansions. No search with an effort of 64 has a lower budget.
+const MIN_BUDGET: u32 = 512;
+
+fn create_budgeted_query(vector: &[f32], budget: u32) -> SearchQuery<'_> {
+    SearchQuery {
+        slack: 0.26,
+        budget,
+        escalation_budget: budget,
+        ..create_query(vector, 10, 64)
+    }
+}
 
 /// Returns unit vectors in overlapping topics. As in text embeddings, a third of the principal
 /// components have nine tenths of the variance.
@@ -40,12 +52,17 @@ fn keep_the_recall_of_queries_with_permuted_elements() {
             "code_bytes is {code_bytes}"
         );
         let count_hits = |vector: &Vector| {
-            let query = SearchQuery {
-                slack: 0.26,
-                ..create_query(vector, 10, 64)
-            };
             let expected = &table.rank_exactly(vector, &nodes)[..10];
             let scratch = &mut SearchScratch::default();
+            let query = create_budgeted_query(vector, MIN_BUDGET);
+            table.graph.search(query, &table.vectors, scratch);
+            let work = scratch.take_work();
+            assert!(
+                work.expansion_count <= 3 * MIN_BUDGET as usize
+                    && work.vector_count <= VECTOR_COUNT / 4,
+                "work is {work:?} with budget {MIN_BUDGET}"
+            );
+            let query = create_budgeted_query(vector, 0);
             let hits = table.graph.search(query, &table.vectors, scratch).iter();
             hits.filter(|hit| expected.contains(hit)).count()
         };
@@ -53,4 +70,29 @@ fn keep_the_recall_of_queries_with_permuted_elements() {
         let recall = hit_count as f64 / (10 * QUERY_COUNT) as f64;
         assert!(recall >= 0.95, "recall is {recall} with metric {metric:?}");
     }
+}
+
+#[test]
+fn give_the_same_results_in_a_short_search_with_a_raised_budget_or_none() {
+    let mut generator = Generator::new(1, 52);
+    let vectors = Vec::from_iter((0..8000).map(|_| generator.generate_noise(24, 1.0)));
+    let table = Table::new(create_options(24, Metric::L2));
+    table.insert_vectors(&vectors, 2000);
+    let (scratch, mut answered_count) = (&mut SearchScratch::default(), 0);
+    for index in 0..100 {
+        let vector = generator.generate_noise(24, 1.0);
+        let query = SearchQuery {
+            slack: index as f32 / 100.0,
+            ..create_budgeted_query(&vector, u32::MAX)
+        };
+        let expected = table.graph.search(query, &table.vectors, scratch).to_vec();
+        if let Some(actual) = table.graph.try_short_search(query, &table.vectors, scratch) {
+            assert_eq!(actual, expected);
+            answered_count += 1;
+        }
+    }
+    assert!(
+        (1..100).contains(&answered_count),
+        "answered_count is {answered_count}"
+    );
 }
