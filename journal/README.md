@@ -74,6 +74,7 @@ product as it is.
 - [Reads that race with the reuse of a slot](racing-reads.md)
 - [Searches/s at 20M, beside the peers](search-against-peers.md)
 - [Groups count as one node, and norm bands have their own frontiers](coarse-traversal.md)
+- [One budget and one escalation for each search](budgeted-traversal.md)
 
 ## Storage
 
