@@ -1,5 +1,6 @@
 //! The rows of each partition that have changed since the pinned position.
 
+use crate::plan::SearchPlan;
 use crate::view::{NODE_PARTITION_INDEX, RowAddress, RowLayout, RowSets};
 use hashbrown::HashMap;
 use roaring::RoaringBitmap;
@@ -11,6 +12,9 @@ use vecgraft_state::pin::{ChangeAddress, ReadError, UndoReader};
 pub(crate) struct RowChanges {
     layout: RowLayout,
     index_id: IndexId,
+    /// A count can be the difference of two reads of the index. An expired document that the first
+    /// read has found must be a member in the second too, even if it was deleted in between.
+    keeps_expired: bool,
     /// The rows that a document has had or got in the first `step_count` steps.
     pub rows: RowSets,
     /// Those of `rows` that had a member at the position.
@@ -19,11 +23,12 @@ pub(crate) struct RowChanges {
 }
 
 impl RowChanges {
-    pub fn new(layout: RowLayout, index_id: IndexId) -> Self {
+    pub fn new(plan: &SearchPlan) -> Self {
         Self {
-            layout,
-            index_id,
-            rows: layout.create_sets(),
+            layout: plan.layout,
+            index_id: plan.index_id,
+            keeps_expired: plan.excludes_expired,
+            rows: plan.layout.create_sets(),
             old_documents: HashMap::new(),
             step_count: 0,
         }
@@ -41,11 +46,19 @@ impl RowChanges {
                 rows.insert(slot.row);
             }
             if let Some(document) = undo.get_old_document(change)
-                && is_member(catalog, self.index_id, document)
+                && self.was_member(catalog, document)
                 && let Some(address) = self.layout.locate_row(document_id, document)
             {
                 self.old_documents.insert(address, change);
             }
+        }
+    }
+
+    fn was_member(&self, catalog: &Catalog, document: Document) -> bool {
+        let is_expired = |time| catalog.expired_times.contains_time(time);
+        match self.keeps_expired && document.get_expiry_unix_ms().is_some_and(is_expired) {
+            true => (catalog.compute_membership(document)).contains_index(self.index_id),
+            false => is_member(catalog, self.index_id, document),
         }
     }
 

@@ -40,6 +40,8 @@ impl VectorClause {
 pub(crate) struct SearchPlan {
     pub index_id: IndexId,
     pub filter: CompiledFilter,
+    /// Whether `filter` rejects the expired documents. If not, all of them have changed since the position.
+    pub excludes_expired: bool,
     /// The `VECTOR_RANGE` terms by `range_index`, then the KNN clause if there is one.
     pub clauses: SmallVec<[VectorClause; 1]>,
     pub sort_plan: Option<SortPlan>,
@@ -120,6 +122,7 @@ impl SearchPlan {
         let mut plan = Self {
             index_id: index.id,
             filter,
+            excludes_expired: has_expired_members,
             clauses,
             sort_plan: None,
             layout,

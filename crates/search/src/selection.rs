@@ -150,7 +150,7 @@ impl Search<'_> {
     /// Fills `context.hits`.
     pub(crate) fn propose_selection(&mut self) -> Result<Proposal, Interruption> {
         let filter = &self.plan.filter;
-        let mut changes = RowChanges::new(self.plan.layout, self.index.id);
+        let mut changes = RowChanges::new(self.plan);
         let mut partitions = Partitions::open_readers(self.store, self.plan, &self.ranges)?;
         let mut matches = Matches::default();
         for segment_id @ SegmentId {

@@ -1,7 +1,8 @@
 //! Expired keys that are hidden but still stored.
 
-use crate::ExecuteReads;
 use crate::tests::fixture::*;
+use crate::{ExecuteReads, ReadScheduler, Store, run_scheduled};
+use std::sync::Arc;
 use vecgraft_model::*;
 use vecgraft_search::PinnedSource;
 
@@ -193,4 +194,49 @@ fn hide_at_one_position_the_keys_that_are_due_after_each_step_back_of_the_clock(
     let state = primary.store.state.read();
     assert!(!state.catalog.has_expired_documents());
     assert_eq!(state.keyspace.count_keys(&state.catalog), 0);
+}
+
+/// Applies the deletes of the hidden keys between two steps of a read.
+struct DeletingScheduler {
+    primary: Primary,
+    follower: Arc<Store>,
+    remaining_step_count: isize,
+}
+
+impl ReadScheduler for DeletingScheduler {
+    fn is_due(&self) -> bool {
+        true
+    }
+
+    fn schedule_read(&mut self) -> bool {
+        self.remaining_step_count -= 1;
+        if self.remaining_step_count == 0 {
+            self.primary.feed_follower(&self.follower);
+        }
+        true
+    }
+}
+
+#[test]
+fn count_exactly_if_hidden_keys_are_deleted_after_any_step_of_a_search() {
+    for step_count in 1.. {
+        let mut primary = create_primary_with_due_keys();
+        primary.run_batch(&[], &[]);
+        let store = Arc::new(create_store(3));
+        primary.feed_follower(&store);
+        primary.finish_background_work();
+        assert!(store.state.read().catalog.has_expired_documents());
+        let expected = read_one(&store, create_search(None));
+        let scheduler = DeletingScheduler {
+            primary,
+            follower: store.clone(),
+            remaining_step_count: step_count,
+        };
+        let (scheduler, actual) =
+            run_scheduled(scheduler, || read_one(&store, create_search(None)));
+        assert_eq!(actual, expected, "step_count {step_count}");
+        if scheduler.remaining_step_count > 0 {
+            break;
+        }
+    }
 }
