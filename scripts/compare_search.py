@@ -109,11 +109,15 @@ class Peer:
         ef = bisect.bisect_left(range(MAX_PEER_EF), recall, NEIGHBOR_COUNT, key=self.measure_recall)
         # In a long batch, threads rarely wait for the slowest one.
         batch = np.tile(self.query_set.queries, (5, 1))
-        start_time, search_count = time.perf_counter(), 0
+        start_time, start_cpu_s, search_count = time.perf_counter(), time.process_time(), 0
         while (elapsed_s := time.perf_counter() - start_time) < duration_s:
             search_count += len(self.search_queries(batch, ef))
-        rate = search_count / elapsed_s
-        return {"ef": ef, "recall": self.measure_recall(ef), "searches_per_second": rate}
+        return {
+            "cpu_us": 1e6 * (time.process_time() - start_cpu_s) / search_count,
+            "searches_per_second": search_count / elapsed_s,
+            "recall": self.measure_recall(ef),
+            "ef": ef,
+        }
 
 
 class Server:
@@ -183,12 +187,16 @@ class Server:
     ) -> dict[str, Any]:
         flags = ["--seconds", self.options.seconds, "--pipeline", self.options.pipeline]
         flags += ["--ef", ef, "--epsilon", epsilon] if ef else []
+        old_cpu_s, old_count = self.read_cpu_seconds(), self.client.info("all")["search_count"]
         summary = self.run_bench("search", *flags, "--recall-queries", 0)
+        search_count = self.client.info("all")["search_count"] - old_count
+        summary["cpu_us"] = 1e6 * (self.read_cpu_seconds() - old_cpu_s) / search_count
         if summary["errors"]:
             sys.exit(f"searches failed: {summary['errors']}")
-        names = ["ef_runtime", "epsilon", "searches_per_second", "work_per_search", "generator"]
-        recall = self.measure_recall(query_set, ef, epsilon)
-        return {"recall": recall} | {name: summary[name] for name in names}
+        summary["recall"] = self.measure_recall(query_set, ef, epsilon)
+        summary["is_client_limit"] = summary["generator"]["is_limit"]
+        names = ["cpu_us", "searches_per_second", "recall", "ef_runtime", "epsilon"]
+        return {name: summary[name] for name in [*names, "is_client_limit", "work_per_search"]}
 
 
 @contextmanager
