@@ -47,3 +47,27 @@ shards. At 20M, minutes earlier, the 48-shard replica had been 12 to 14% faster.
 127,000, 158,000 and 107,000 searches/s, and 4 shards 123,000, 125,000 and 104,000. A process keeps its speed for its lifetime, probably
 because of how the host backs its pages, so alternating two long-lived processes does not average that out. The same holds for
 the ratios to a peer: 1.7 and 2.2 at 768 dimensions are the same code.
+
+## Real embeddings, with mixed codes and the budgeted traversal
+
+`scripts/compare_search.py` measures vecgraft through the socket, and then SymphonyQG (rabitqlib 0.9.0, degree 32, 8 bits) in process on the same
+cores, at the lowest `ef` that reaches vecgraft's recall. Efforts are tuned on 1,000 queries and reported on 1,000 others.
+
+Commit 2016dd7, which has no cells, on a graph from a slightly earlier commit: 750,000 mpnet embeddings, two cores for the server and two for the client, three
+rounds of 3 s. Other jobs kept the 32-core machine at a load of 50 to 250, so the ratios are rough. MiniLM was not run.
+
+| Setting | Recall | Codes; full vectors | Searches/s | SymphonyQG | Ratios | Floor |
+|---|---|---|---|---|---|---|
+| Default | 0.986 to 0.988 | 7,650; 23 in the first round | 4,770, 3,800, 5,080 | 3,870, 4,530, 3,700 | 1.23, 0.84, 1.37 | 2 |
+| `EF_RUNTIME 32 EPSILON 0.15` | 0.9475 | 1,874; 17 | 17,040, 16,810, 16,830 | 16,830, 23,100, 15,410 | 1.01, 0.73, 1.09 | 1.4 |
+
+Neither floor is shown. The client's cores limited the second row, and the server's calibration shared its two cores in the first.
+
+### Outside the graph
+
+A profile before the budgeted traversal (`text`, 300,000 × 768, 1,940 codes and 19 full vectors for each search) had 11% of the samples in the kernel,
+6% in exact distances, 5% in the query's projection, 5% in the error model and about 2% in encoding the reply. At k = 100 exact distances took 22%.
+
+Those waited for bursts of 48 prefetches. In a loop of random reads, a vector of 3 KB took 430 to 470 ns that way, 310 to 320 ns with one prefetch into the
+second-level cache beside each load, and 290 ns with four vectors interleaved as well. The product now does the second. Its error model also lost its
+double-precision square roots, and short lengths in replies need no conversion. None of the three was timed by itself through the socket.
