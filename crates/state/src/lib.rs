@@ -41,6 +41,7 @@ pub mod varint;
 pub mod verify;
 pub mod version_1;
 pub mod version_2;
+mod version_2_schema;
 pub mod version_3;
 
 pub use apply::{ApplyError, ApplyOutcome};

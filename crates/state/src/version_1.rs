@@ -5,10 +5,11 @@
 
 use crate::catalog::{self, CatalogVersion, Deletion, IndexId};
 use crate::effort;
+use crate::version_2_schema::{self as schema, FieldKind, VectorOptions};
 use bytes::Bytes;
 use serde::Deserialize;
 use std::sync::Arc;
-use vecgraft_model::{self as model, Lineage, Metric, TableId, VectorAlgorithm, VectorFormat};
+use vecgraft_model::{Lineage, TableId};
 
 #[derive(Deserialize)]
 pub struct Catalog {
@@ -39,28 +40,6 @@ struct FieldDefinition {
     attribute: Bytes,
     kind: FieldKind,
     is_sortable: bool,
-}
-
-#[derive(Deserialize)]
-enum FieldKind {
-    Tag {
-        separator: u8,
-        is_case_sensitive: bool,
-    },
-    Numeric,
-    Text,
-    Vector(VectorOptions),
-}
-
-#[derive(Deserialize)]
-struct VectorOptions {
-    algorithm: VectorAlgorithm,
-    format: VectorFormat,
-    metric: Metric,
-    target_recall: f32,
-    m: Option<u32>,
-    ef_construction: Option<u32>,
-    ef_runtime: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -100,55 +79,28 @@ impl From<Catalog> for catalog::Catalog {
 
 impl From<IndexEntry> for catalog::IndexEntry {
     fn from(old: IndexEntry) -> Self {
-        Self {
+        Self::from(schema::IndexEntry {
             id: old.id,
-            definition: Arc::new(model::IndexDefinition {
-                name: old.name,
-                prefixes: old.prefixes,
-                fields: old.fields.into_iter().map(Into::into).collect(),
-                skips_initial_scan: old.skips_initial_scan,
-                options: Default::default(),
-            }),
+            name: old.name,
+            prefixes: old.prefixes,
+            fields: old.fields.into_iter().map(Into::into).collect(),
+            skips_initial_scan: old.skips_initial_scan,
+            options: Default::default(),
             table_ids: old.table_ids,
-        }
+        })
     }
 }
 
-impl From<FieldDefinition> for model::FieldDefinition {
+impl From<FieldDefinition> for schema::FieldDefinition {
     fn from(old: FieldDefinition) -> Self {
         Self {
             identifier: old.identifier,
             attribute: old.attribute,
-            kind: match old.kind {
-                FieldKind::Tag {
-                    separator,
-                    is_case_sensitive,
-                } => model::FieldKind::Tag {
-                    separator,
-                    is_case_sensitive,
-                },
-                FieldKind::Numeric => model::FieldKind::Numeric,
-                FieldKind::Text => model::FieldKind::Text,
-                FieldKind::Vector(options) => model::FieldKind::Vector(options.into()),
-            },
-            options: model::FieldOptions {
+            kind: old.kind,
+            options: schema::FieldOptions {
                 is_sortable: old.is_sortable,
                 ..Default::default()
             },
-        }
-    }
-}
-
-impl From<VectorOptions> for model::VectorOptions {
-    fn from(old: VectorOptions) -> Self {
-        Self {
-            algorithm: old.algorithm,
-            format: old.format,
-            metric: old.metric,
-            target_recall: old.target_recall,
-            m: old.m,
-            ef_construction: old.ef_construction,
-            ef_runtime: old.ef_runtime,
         }
     }
 }

@@ -3,13 +3,14 @@
 //! Invariant: the types of this module never change. Before a type that they import changes its
 //! encoding, copy it here.
 
-use crate::catalog::{self, CatalogVersion, Deletion, IndexEntry, IndexId};
+use crate::catalog::{self, CatalogVersion, Deletion, IndexId};
 use crate::effort::{self, EffortLevels};
 use crate::expired_times::ExpiredTimes;
+use crate::version_2_schema::{IndexEntry, VectorOptions};
 use bytes::Bytes;
 use serde::Deserialize;
 use std::sync::Arc;
-use vecgraft_model::{Lineage, TableId, VectorOptions};
+use vecgraft_model::{Lineage, TableId};
 
 #[derive(Deserialize)]
 pub struct Catalog {
@@ -54,7 +55,7 @@ impl From<Catalog> for catalog::Catalog {
         Self {
             version: prefix.version,
             swept_version: prefix.swept_version,
-            indexes: prefix.indexes,
+            indexes: prefix.indexes.into_iter().map(Into::into).collect(),
             aliases: prefix.aliases,
             tables: prefix.tables.into_iter().map(Into::into).collect(),
             deletions: prefix.deletions,
@@ -71,7 +72,7 @@ impl From<TableEntry> for catalog::TableEntry {
     fn from(old: TableEntry) -> Self {
         Self {
             id: old.id,
-            options: old.options,
+            options: old.options.into(),
             is_indexed: old.is_indexed,
             calibration: old.calibration.map(|old| Arc::new(old.into())),
         }
