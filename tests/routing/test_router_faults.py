@@ -1,6 +1,8 @@
 """A router hides the faults of nodes from readers, and applies a write at most once and in time."""
 
 import contextlib
+import re
+import select
 import socket
 import time
 from collections import Counter
@@ -76,6 +78,37 @@ def test_fail_no_search_when_a_replica_fails(cluster: Cluster, primary: Node, fa
         wait_for_progress()
         repair_fault()
         wait_for_replica_searches()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause", "lag"])
+def test_bound_the_wait_for_a_node_by_the_timeout_option(
+    cluster: Cluster, primary: Node, fault: str
+) -> None:
+    load_products(primary)
+    router = start_router(cluster, primary)
+    prefix = ("WITHPOSITION", "MIN", 10**6) if fault == "lag" else ()
+    if fault != "lag":
+        getattr(primary, fault)()
+    with RawClient(router.port) as client:
+        client.send_bytes(encode_request(*prefix, *build_search(5.1, 1), "TIMEOUT", 150) * 3)
+        for _ in range(3):
+            message = client.read_reply().message
+            assert re.match("TIMEOUT .*its TIMEOUT", message)
+
+
+def test_wait_for_the_only_node_while_it_is_paused(cluster: Cluster, primary: Node) -> None:
+    """One search is sent before the router excludes the node, and one after."""
+    load_products(primary)
+    router = start_router(cluster, primary)
+    with RawClient(router.port) as first, RawClient(router.port) as second:
+        check_searches(0, first)
+        primary.pause()
+        first.send_bytes(SEARCH)
+        router.wait_for_nodes(0)
+        second.send_bytes(SEARCH)
+        assert select.select([first.socket, second.socket], [], [], 3.5)[0] == []
+        primary.resume()
+        assert first.read_reply() == second.read_reply() == [1, b"p:5"]
 
 
 def test_search_without_a_primary_through_a_new_router(cluster: Cluster, primary: Node) -> None:

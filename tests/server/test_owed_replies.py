@@ -95,6 +95,7 @@ def test_free_the_replies_of_a_reader_that_a_large_request_evicts(node: Node) ->
     ],
     ids=["reply", "request"],
 )
+@repeat_through_router
 def test_start_no_write_of_a_client_that_closes_during_a_reservation(
     node: Node, requests: bytes
 ) -> None:
@@ -140,6 +141,7 @@ def test_answer_pipelined_transactions_whose_replies_grow(node: Node) -> None:
             assert reply == [count, value]
 
 
+@repeat_through_router
 def test_acknowledge_transactions_whose_small_replies_find_no_room(node: Node) -> None:
     node.execute("HSET", "large", "f", bytes(61 * MIB + 500_000))
     node.execute("HSET", "page", "f", bytes(900_000))

@@ -77,6 +77,14 @@ pub enum LinkError {
     UnexpectedMessage,
 }
 
+impl LinkError {
+    /// Returns whether the peer may only be paused or slow. A process that has ended refuses connections.
+    pub(crate) fn is_silence(&self) -> bool {
+        use TransportError::{HandshakeTimeout, Idle};
+        matches!(self, Self::Transport(HandshakeTimeout { .. } | Idle { .. }))
+    }
+}
+
 impl LinkKind {
     fn check_identity(&self, actual: Option<NodeIdentity>) -> Result<(), LinkError> {
         match *self {

@@ -104,13 +104,12 @@ impl ThreadRole {
     pub fn assign_to_current_thread(self) {
         let _ = CString::new(self.0).map(|name| rustix::thread::set_name(&name));
         let result = match self.1 {
-            Priority::Commit => priority::shorten_time_slice(),
             Priority::Background if SPAWNER.is_ok() && !IS_BACKGROUND.replace(true) => {
                 priority::increase_niceness()
             }
             _ => Ok(()),
         };
-        if let Err(error) = result {
+        if let Err(error) = result.and(priority::set_time_slice(self.1)) {
             tracing::debug!(%error, role = self.0, "cannot set the thread's priority");
         }
     }
@@ -147,8 +146,8 @@ impl ThreadRole {
     }
 
     fn build_runtime(self, builder: &mut runtime::Builder) -> io::Result<Runtime> {
-        // The blocking threads of a `Background` runtime inherit the niceness.
-        if self.1 == Priority::Commit {
+        // The blocking threads of a `Background` runtime inherit its priority.
+        if self.1 != Priority::Background {
             builder.on_thread_start(move || self.assign_to_current_thread());
         }
         builder.thread_name(self.0).enable_all().build()

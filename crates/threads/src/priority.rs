@@ -26,8 +26,9 @@ pub(crate) fn increase_niceness() -> io::Result<()> {
     Ok(rustix::process::nice(BACKGROUND_NICENESS_INCREMENT).map(drop)?)
 }
 
-/// Keeps the niceness and any policy other than the default. New threads do not inherit the slice.
-pub(crate) fn shorten_time_slice() -> io::Result<()> {
+/// Gives the thread the time slice of `priority` in place of its creator's. It keeps the niceness, and any
+/// policy other than the default. `SCHED_FLAG_RESET_ON_FORK` would also reset a negative niceness.
+pub(crate) fn set_time_slice(priority: Priority) -> io::Result<()> {
     // SAFETY: `sched_attr` has only integer fields, for which zero is valid.
     let mut attributes: libc::sched_attr = unsafe { std::mem::zeroed() };
     let size = size_of_val(&attributes);
@@ -35,8 +36,9 @@ pub(crate) fn shorten_time_slice() -> io::Result<()> {
     let mut code =
         unsafe { libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) };
     if code == 0 && attributes.sched_policy == libc::SCHED_OTHER as u32 {
-        attributes.sched_runtime = COMMIT_TIME_SLICE_NANOSECONDS;
-        attributes.sched_flags |= libc::SCHED_FLAG_RESET_ON_FORK as u64;
+        // Zero selects the kernel's default.
+        attributes.sched_runtime =
+            COMMIT_TIME_SLICE_NANOSECONDS * u64::from(priority == Priority::Commit);
         // SAFETY: The kernel reads `attributes.size` bytes, which it has set to at most `size`.
         code = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
     }

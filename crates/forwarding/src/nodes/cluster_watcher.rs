@@ -74,7 +74,7 @@ impl ClusterWatcher {
                     view.record_result(&address, Ok(report));
                     view.record_list(nodes, Instant::now());
                 }
-                Err(error) => view.record_result(&address, Err(error.to_string())),
+                Err(error) => view.record_result(&address, Err(error)),
             }
             self.view_changed.notify_one();
         };

@@ -124,7 +124,7 @@ fn select_routes(mut reports: Vec<NodeReport>, old_routes: &Routes) -> Routes {
     let targets = reports.iter().filter_map(NodeReport::create_target);
     Routes {
         read_targets: targets.take(MAX_TARGET_COUNT).collect(),
-        primary: None,
+        ..Routes::default()
     }
 }
 

@@ -4,7 +4,7 @@
 //! continues or supersedes it.
 
 use super::reports::NodeReport;
-use crate::Target;
+use crate::{LinkError, Target};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,6 +24,8 @@ const ISOLATED_LIST_INTERVAL: Duration = Duration::from_millis(600);
 pub struct Routes {
     pub read_targets: Vec<Target>,
     pub primary: Option<Target>,
+    /// A node has sent nothing since it was a read target, and may resume.
+    pub has_silent_node: bool,
 }
 
 #[derive(Default)]
@@ -32,6 +34,8 @@ struct NodeEntry {
     result: Option<Result<NodeReport, String>>,
     /// Of the last report with one. A node that fails does not show that it was the wrong one.
     cluster_id: Option<u64>,
+    /// The last report, if each poll since then has timed out.
+    silent_report: Option<NodeReport>,
     /// `None` for an address of `--cluster`, which is never forgotten.
     listed_time: Option<Instant>,
 }
@@ -152,11 +156,16 @@ impl ClusterView {
         }
     }
 
-    pub(super) fn record_result(&mut self, address: &str, result: Result<NodeReport, String>) {
+    pub(super) fn record_result(&mut self, address: &str, result: Result<NodeReport, LinkError>) {
         if let Ok(report) = &result {
             self.follow_history(report);
         }
         if let Some(entry) = self.nodes.get_mut(address) {
+            let last_report =
+                (entry.result.take().and_then(Result::ok)).or(entry.silent_report.take());
+            entry.silent_report =
+                last_report.filter(|_| result.as_ref().is_err_and(LinkError::is_silence));
+            let result = result.map_err(|error| error.to_string());
             let cluster_id = result
                 .as_ref()
                 .ok()
@@ -233,9 +242,12 @@ impl ClusterView {
 
     pub fn select_routes(&self) -> Routes {
         let primary = self.find_primary();
-        let serving = (self.iterate_members())
-            .filter(|report| report.accepts_reads && report.is_serving_history(&self.lineage));
-        let serving = Vec::from_iter(serving);
+        let accepts_reads =
+            |report: &NodeReport| report.accepts_reads && report.is_serving_history(&self.lineage);
+        let serving = Vec::from_iter(
+            self.iterate_members()
+                .filter(|report| accepts_reads(report)),
+        );
         let max_position = serving.iter().map(|report| report.position).max();
         let is_current =
             |report: &&NodeReport| report.status.is_ready || Some(report.position) == max_position;
@@ -244,6 +256,8 @@ impl ClusterView {
                 .filter_map(NodeReport::create_target)
                 .collect(),
             primary: primary.and_then(NodeReport::create_target),
+            has_silent_node: (self.nodes.values())
+                .any(|entry| entry.silent_report.as_ref().is_some_and(accepts_reads)),
         }
     }
 

@@ -44,7 +44,7 @@ fn record_reports(view: &mut ClusterView, reports: &[NodeReport]) {
         let report = reports
             .iter()
             .find(|report| report.status.address == address);
-        view.record_result(address, report.cloned().ok_or_else(|| "refused".into()));
+        view.record_result(address, report.cloned().ok_or(LinkError::UnexpectedMessage));
     }
 }
 
@@ -53,6 +53,7 @@ fn format_routes(view: &ClusterView) -> String {
     let Routes {
         read_targets,
         primary,
+        ..
     } = view.select_routes();
     let addresses = String::from_iter(read_targets.into_iter().map(|target| target.address));
     format!("{addresses}:{}", primary.unwrap_or_default().address)

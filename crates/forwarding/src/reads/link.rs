@@ -96,6 +96,11 @@ impl ReadLink {
         self.shared.state.lock().silence.is_some()
     }
 
+    pub(super) fn is_open_and_silent(&self) -> bool {
+        let state = self.shared.state.lock();
+        (state.silence.as_ref()).is_some_and(SilenceDetector::is_silent)
+    }
+
     /// Returns `None` while the link is silent or not connected.
     pub(super) fn inspect_estimator<T>(&self, inspect: impl Fn(&CostEstimator) -> T) -> Option<T> {
         let state = self.shared.state.lock();

@@ -20,11 +20,15 @@ pub struct ForwardedRead {
     pub client_min_position: Position,
     /// From the read's arrival to that of the newest input of its connection.
     pub pipeline_wait: Duration,
+    /// What was left of its `TIMEOUT` when its batch began.
+    pub timeout: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReadBatch {
     pub reads: Arc<[ForwardedRead]>,
+    /// The time that earlier attempts have taken. It counts toward each `TIMEOUT`.
+    pub routing_wait: Duration,
     /// The longest wait for a `min_position`.
     pub position_timeout: Duration,
     /// What the sender has room for.

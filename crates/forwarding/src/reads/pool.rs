@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::ops::ControlFlow::{Break, Continue};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use tokio::sync::watch;
@@ -27,6 +28,8 @@ const DATA_WAIT_THRESHOLD: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub struct LinkPool {
     links: Mutex<Vec<Arc<ReadLink>>>,
+    /// That of the routes.
+    has_silent_node: AtomicBool,
 }
 
 enum AttemptEvent {
@@ -44,18 +47,19 @@ impl LinkPool {
         mut routes: watch::Receiver<Routes>,
     ) {
         loop {
-            self.set_targets(&transport, &routes.borrow_and_update().read_targets);
+            self.set_targets(&transport, &routes.borrow_and_update());
             if routes.changed().await.is_err() {
                 return;
             }
         }
     }
 
-    fn set_targets(&self, transport: &Arc<Transport>, targets: &[Target]) {
+    fn set_targets(&self, transport: &Arc<Transport>, routes: &Routes) {
+        self.has_silent_node.store(routes.has_silent_node, Relaxed);
         let mut links = self.links.lock();
         let mut old_links: HashMap<_, _> =
             links.drain(..).map(|link| (link.identity, link)).collect();
-        links.extend(targets.iter().map(|target| {
+        links.extend(routes.read_targets.iter().map(|target| {
             (old_links.remove(&target.identity))
                 .inspect(|link| link.update_target(target))
                 .unwrap_or_else(|| ReadLink::start(transport.clone(), target.clone()))
@@ -64,6 +68,11 @@ impl LinkPool {
 
     pub fn has_connected_link(&self) -> bool {
         self.links.lock().iter().any(|link| link.is_connected())
+    }
+
+    fn has_silent_node(&self) -> bool {
+        self.has_silent_node.load(Relaxed)
+            || (self.links.lock().iter()).any(|link| link.is_open_and_silent())
     }
 
     /// Returns the cheapest link among those whose cost is below `get_max_cost` of their target.
@@ -93,6 +102,8 @@ impl LinkPool {
 
     /// Sends `batch` to the cheapest node, and to the next one whenever those before are silent, lost,
     /// behind or refuse. The reply has an outcome, or ends with `ReplyTooLarge`.
+    ///
+    /// A node that runs the batch enforces each `TIMEOUT`. At any other time, this enforces the first read's.
     pub async fn route_batch(&self, mut batch: ReadBatch) -> Result<BatchReply, CommandError> {
         let (start_time, min_position) = (Instant::now(), batch.get_min_position());
         let (mut attempts, mut tried_nodes) = (Vec::new(), Vec::new());
@@ -108,17 +119,27 @@ impl LinkPool {
                     * (1 + u32::from(lagging_node == Some(estimator.target.identity)));
                 Some(estimator.estimate_cost(min_position, now) + behind_cost.as_secs_f32())
             };
+            batch.routing_wait = now - start_time;
+            let remaining_time = (batch.reads[0].timeout).map_or(Duration::MAX, |timeout| {
+                timeout.saturating_sub(batch.routing_wait)
+            });
+            if !has_running_attempt && remaining_time.is_zero() {
+                return Ok(batch.create_expired_reply());
+            }
             if !has_running_attempt
                 && attempts.len() < MAX_CONCURRENT_ATTEMPT_COUNT
                 && let Some(link) = self.select_link(get_cost, &tried_nodes)
             {
-                batch.position_timeout = policy.position_timeout;
+                batch.position_timeout = policy.position_timeout.min(remaining_time);
                 tried_nodes.push(link.identity);
                 attempts.push(link.send_batch(batch.clone()));
                 (has_running_attempt, attempt_time) = (true, now);
             }
             let lacks_node = !has_running_attempt;
-            if lacks_node && let Break(result) = policy.handle_missing_node(now - start_time) {
+            if lacks_node
+                && let has_silent_node = (!attempts.is_empty() || self.has_silent_node())
+                && let Break(result) = policy.handle_missing_node(now - start_time, has_silent_node)
+            {
                 return result;
             }
             let event =
@@ -126,7 +147,7 @@ impl LinkPool {
             let event = match lacks_node {
                 false => event.await,
                 true => {
-                    let event = Box::pin(timeout(RETRY_DELAY, event)).await;
+                    let event = Box::pin(timeout(RETRY_DELAY.min(remaining_time), event)).await;
                     tried_nodes =
                         Vec::from_iter(attempts.iter().map(|attempt| attempt.link.identity));
                     event.unwrap_or(AttemptEvent::AllSilent)
@@ -148,6 +169,23 @@ impl LinkPool {
             if let Break(result) = decision {
                 return result;
             }
+        }
+    }
+}
+
+impl ReadBatch {
+    /// Fails the first reads whose `TIMEOUT` has ended during `routing_wait`.
+    fn create_expired_reply(&self) -> BatchReply {
+        let timeouts = self.reads.iter().map_while(|read| read.timeout);
+        let expired_count = (timeouts.take_while(|timeout| *timeout <= self.routing_wait)).count();
+        let error = CommandError::Timeout(format!(
+            "no node has answered the search within its TIMEOUT, after {} ms",
+            self.routing_wait.as_millis()
+        ));
+        BatchReply {
+            outcomes: vec![Err(error); expired_count],
+            has_waited_for_data: true,
+            ..BatchReply::default()
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Decides whether a routed batch goes to a further node. No I/O.
 
 use super::messages::{BatchEnd, BatchReply};
-use crate::link::compute_size_allowance;
+use crate::link::{CLOSE_TIMEOUT, compute_size_allowance};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::time::Duration;
 use vecgraft_model::{CommandError, Position};
@@ -67,7 +67,7 @@ impl RetryPolicy {
             _ => return Break(Ok(reply)),
         });
         match self.overload_count == MAX_OVERLOAD_COUNT || elapsed > self.timeout {
-            true => self.handle_missing_node(elapsed),
+            true => self.handle_missing_node(elapsed, false),
             false => Continue(()),
         }
     }
@@ -83,7 +83,17 @@ impl RetryPolicy {
     }
 
     /// Call it when no untried node is left. After `Continue`, all may be tried again.
-    pub fn handle_missing_node(&mut self, elapsed: Duration) -> RetryDecision {
+    ///
+    /// If no node has answered and one is silent, the read waits for that one, as its own clients do.
+    pub fn handle_missing_node(
+        &mut self,
+        elapsed: Duration,
+        has_silent_node: bool,
+    ) -> RetryDecision {
+        if has_silent_node && self.last_error.is_none() {
+            // A node that resumes needs time to report and to accept a link.
+            self.timeout = (self.timeout).max((elapsed + ROUTING_TIMEOUT).min(CLOSE_TIMEOUT));
+        }
         if self.overload_count == 0 && elapsed <= self.timeout {
             return Continue(());
         }
@@ -130,6 +140,16 @@ mod tests {
         };
         assert_eq!((attempt_count, elapsed.as_millis()), (13, 3180));
         assert!(matches!(result, Err(CommandError::Timeout(_))));
+    }
+
+    #[test]
+    fn wait_for_a_silent_node_until_its_link_closes() {
+        let is_waiting = |seconds, has_silent_node| {
+            let elapsed = Duration::from_secs(seconds);
+            (create_policy().handle_missing_node(elapsed, has_silent_node)).is_continue()
+        };
+        assert!(is_waiting(3, false) && !is_waiting(4, false));
+        assert!(is_waiting(30, true) && !is_waiting(31, true));
     }
 
     #[test]

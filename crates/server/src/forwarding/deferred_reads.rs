@@ -90,6 +90,9 @@ impl DeferredReads {
                     min_position: min_position.max(read.request.min_position.unwrap_or_default()),
                     client_min_position: read.request.min_position.unwrap_or_default(),
                     pipeline_wait: read.arrival.pipeline_wait,
+                    timeout: (read.request.get_single_search())
+                        .and_then(|search| search.timeout.filter(|timeout| !timeout.is_zero()))
+                        .map(|timeout| timeout.saturating_sub(read.arrival.pipeline_wait)),
                 }),
                 Some(error) if reads.is_empty() => {
                     requester.write_result(&read.request.shape, Err(error.clone()));
@@ -102,6 +105,7 @@ impl DeferredReads {
             reads: reads.into(),
             position_timeout: POSITION_TIMEOUT,
             max_reply_bytes: BATCH_REPLY_BYTES,
+            ..ReadBatch::default()
         };
         (!batch.reads.is_empty()).then_some((batch, tickets))
     }

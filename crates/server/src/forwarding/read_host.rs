@@ -120,8 +120,11 @@ impl BatchRequester {
                 let check = server.node.check_position(read.min_position);
                 self.reply.lost_position_error = check.await.err();
             }
-            (self.version, self.pipeline_wait) =
-                (get_resp_version(&read.request), read.pipeline_wait);
+            self.version = get_resp_version(&read.request);
+            self.pipeline_wait = read.pipeline_wait;
+            if read.timeout.is_some() {
+                self.pipeline_wait += batch.routing_wait + self.reply.position_wait;
+            }
             match (server.node.check_position(read.client_min_position).await)
                 .and_then(|()| parse_read(read))
             {

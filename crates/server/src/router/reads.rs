@@ -191,6 +191,7 @@ async fn execute_transaction(
         reads: [transaction].into(),
         position_timeout: POSITION_TIMEOUT,
         max_reply_bytes: BATCH_REPLY_BYTES,
+        ..ReadBatch::default()
     };
     let mut reply = route_batch(server, loop_index, batch).await?;
     reply
