@@ -67,6 +67,8 @@ fn pause_backfill(primary: &mut Primary) -> u64 {
     primary.finish_background_work();
     let info = get_index_info(&primary.store, "second");
     assert!(info.backfill_progress.is_some());
+    // The last step can end a few bytes above the limit, and any delete would then resume the backfill.
+    primary.store.options.memory_limit_bytes = primary.store.get_used_bytes() - MIB as u64 / 2;
     info.document_count
 }
 
