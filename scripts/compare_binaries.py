@@ -153,16 +153,23 @@ class Subject:
         (self.directory / "loading").rename(self.directory / "loaded")
         return {"Bulk load, documents/s": summary["writes_per_second"]}
 
-    def measure_round(self) -> Figures:
-        sections, data_directory = self.options.sections, self.directory / "run" / "node-0"
+    @contextlib.contextmanager
+    def copy_loaded_data(self) -> Iterator[Path]:
+        """Yields a new data directory. A copy keeps the cluster name of its first start."""
+        data_directory = self.directory / "run" / "node-0"
         shutil.rmtree(data_directory.parent, ignore_errors=True)
         shutil.copytree(self.directory / "loaded", data_directory)
+        yield data_directory
+        shutil.rmtree(data_directory.parent)
+
+    def measure_round(self) -> Figures:
+        sections = self.options.sections
         figures: Figures = {}
-        if "spike" in sections:
-            figures |= self.measure_spike()
-        if "sync" in sections:
-            figures |= self.measure_sync()
-        with self.start_primary(data_directory) as port:
+        for name, measure_section in [("spike", self.measure_spike), ("sync", self.measure_sync)]:
+            if name in sections:
+                with self.copy_loaded_data():
+                    figures |= measure_section()
+        with self.copy_loaded_data() as data_directory, self.start_primary(data_directory) as port:
             if "search" in sections:
                 figures |= self.measure_searches(port)
             if "write" in sections:
@@ -171,7 +178,6 @@ class Subject:
                 figures |= self.measure_replica(port)
             if "voters" in sections:
                 figures |= self.measure_voters(port)
-        shutil.rmtree(data_directory.parent)
         return figures
 
     def measure_searches(self, port: int) -> Figures:
