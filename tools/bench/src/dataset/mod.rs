@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use taxonomy::TaxonomyTree;
 use text::Text;
-use words::{compute_zipf_rank, create_prose, draw_words, format_title};
+use words::{TITLE_WORD_COUNT, compute_zipf_rank, create_prose, draw_words, format_title};
 
 /// Length of the noise that turns a file's row into a new vector, relative to the row's length.
 const FILE_NOISE_NORM: f32 = 0.2;
@@ -113,6 +113,9 @@ pub struct DatasetSpec {
     /// with --base-file, `cat` and `taxonomy` follow a clustering of its vectors
     #[arg(long = "fields")]
     pub has_fields: bool,
+    /// Words of `title`, up to 12; with 0, the documents have no title [default: 12]
+    #[arg(long = "title-words", value_parser = clap::value_parser!(u8).range(..=TITLE_WORD_COUNT as i64))]
+    pub title_word_count: Option<u8>,
     /// Size of the unindexed field `payload` [default: 1024 for the marketplace from 768 dimensions on, otherwise 0]
     #[arg(long)]
     pub payload_bytes: Option<u32>,
@@ -138,6 +141,7 @@ impl DatasetSpec {
             seed: 1,
             metric: Metric::L2,
             has_fields: false,
+            title_word_count: None,
             payload_bytes: None,
             drift_row_count: None,
             base_file: None,
@@ -290,12 +294,8 @@ impl Dataset {
 
     pub fn create_title(&self, row: u32) -> String {
         let category = find_category(self.get_taxonomy(row));
-        format_title(&draw_words(
-            self.spec.seed,
-            Stream::Documents,
-            row,
-            category,
-        ))
+        let words = draw_words(self.spec.seed, Stream::Documents, row, category);
+        format_title(&words[..(self.spec.title_word_count).map_or(words.len(), usize::from)])
     }
 
     /// Returns an empty string if the documents have no payload.

@@ -22,7 +22,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::time::Instant;
 
-const FILE_MAGIC: &[u8] = b"vecgraft-history\x04";
+const FILE_MAGIC: &[u8] = b"vecgraft-history\x05";
 
 /// Marks a field that a document does not have.
 pub const ABSENT: u32 = u32::MAX;
@@ -57,7 +57,7 @@ impl History {
     pub fn read_file(path: &Path) -> Result<Self> {
         let content = fs_err::read(path)?;
         let history = content.strip_prefix(FILE_MAGIC).map(postcard::from_bytes);
-        let describe_error = || format!("{} is not a history file of version 4", path.display());
+        let describe_error = || format!("{} is not a history file of version 5", path.display());
         history
             .with_context(describe_error)?
             .with_context(describe_error)

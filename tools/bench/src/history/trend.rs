@@ -25,6 +25,10 @@ pub struct RecallSample {
 pub struct Interval {
     /// Since the first acknowledged write.
     pub start_second: u64,
+    /// When the slowest write of the interval was due, on the same scale.
+    pub slowest_write_second: f64,
+    #[serde(skip)]
+    max_write_latency_us: u64,
     pub election_count: usize,
     pub writes_per_second: f64,
     pub write_latency: Latencies,
@@ -92,7 +96,7 @@ pub fn measure_trend<'a>(
     }
     for event in &history.events {
         if let Some(index) = get_index(event.scheduled_us) {
-            intervals[index].add_event(event, &election_times_us);
+            intervals[index].add_event(event, start_us, &election_times_us);
         }
     }
     for sample in recall_samples {
@@ -119,7 +123,7 @@ fn is_near_election(time_us: u64, election_times_us: &[u64]) -> bool {
 }
 
 impl Interval {
-    fn add_event(&mut self, event: &Event, election_times_us: &[u64]) {
+    fn add_event(&mut self, event: &Event, start_us: u64, election_times_us: &[u64]) {
         let latency_us = event.received_us - event.scheduled_us;
         let node = &mut self.nodes[event.node];
         match &event.kind {
@@ -134,6 +138,10 @@ impl Interval {
             _ if is_acknowledged_write(event) => {
                 node.acknowledged_write_count += 1;
                 self.write_latency.record_us(latency_us);
+                if latency_us > self.max_write_latency_us {
+                    self.max_write_latency_us = latency_us;
+                    self.slowest_write_second = (event.scheduled_us - start_us) as f64 / 1e6;
+                }
                 if !is_near_election(event.scheduled_us, election_times_us) {
                     self.steady_write_latency.record_us(latency_us);
                 }

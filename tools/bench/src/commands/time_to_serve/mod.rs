@@ -10,6 +10,7 @@ pub use results::{ReplicaResult, TrialResult};
 
 use crate::check::{CheckOptions, check_history};
 use crate::history::get_time_us;
+use crate::history::trend::measure_trend;
 use crate::process::{LocalCluster, NodeConfig, Placement, Signal, remove_directory};
 use crate::raw_copy::measure_raw_copy;
 use crate::summary::{print_summary, wait_with_progress};
@@ -235,6 +236,8 @@ fn run_trial(
         primary_use,
         write_output.errors,
     );
+    let recall_samples = check.recalls.iter().flat_map(|recall| &recall.samples);
+    let trend = measure_trend(&history, recall_samples);
     let result = TrialResult::new(
         pair,
         (raw_bytes, raw_copy_time),
@@ -244,7 +247,11 @@ fn run_trial(
         generators,
         check,
     );
-    Ok(TrialResult { warm_up, ..result })
+    Ok(TrialResult {
+        warm_up,
+        trend,
+        ..result
+    })
 }
 
 /// Copies from the primary to the first replica, or three times over loopback.

@@ -10,6 +10,7 @@ use crate::client::load::GeneratorLoad;
 use crate::history::timeline::{
     PositionTimeline, collect_latencies, is_acknowledged_write, is_search_on,
 };
+use crate::history::trend::Interval;
 use crate::history::{Event, EventKind};
 use crate::process::ChildProcess;
 use crate::summary::Latencies;
@@ -308,6 +309,7 @@ pub struct TrialResult {
     pub search_timeline: SearchTimeline,
     pub generator: Generators,
     pub warm_up: Option<WarmUp>,
+    pub trend: Vec<Interval>,
     pub raw_bytes: usize,
     /// The fastest of the copies made before the trial.
     pub raw_copy_seconds: f64,
@@ -348,6 +350,7 @@ impl TrialResult {
             search_timeline,
             generator,
             warm_up: None,
+            trend: Vec::new(),
             raw_bytes,
             raw_copy_seconds,
             time_to_serve_seconds,
