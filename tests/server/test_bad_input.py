@@ -96,7 +96,7 @@ def test_refuse_bad_searches(primary: Node) -> None:
             ((*search, "*", "SORTBY", "absent"), ["absent"]),
             ((*search, "*", "LIMIT", 0, -1), ["LIMIT", "-1"]),
             ((*search, "*", "HIGHLIGHT"), ["HIGHLIGHT", "not supported"]),
-            ((*search, "@title:sho*"), ["not supported"]),
+            ((*search, "@title:%sho%"), ["not supported"]),
         ],
     )
 

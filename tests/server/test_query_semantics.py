@@ -13,7 +13,7 @@ DOCUMENTS = {
 
 @pytest.fixture
 def node(primary):
-    primary.execute("FT.CREATE", "i", "SCHEMA", "text", "TEXT", "tags", "TAG")
+    primary.execute("FT.CREATE", "i", "STOPWORDS", 0, "SCHEMA", "text", "TEXT", "tags", "TAG")
     for key, fields in DOCUMENTS.items():
         primary.execute("HSET", key, *[word for pair in fields.items() for word in pair])
     return primary

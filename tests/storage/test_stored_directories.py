@@ -83,6 +83,9 @@ def test_open_a_stored_directory_with_another_shard_count(
     assert primary.get_digest()[1][: max(48, len(expected_digest))] == expected_digest
     check_documents(primary, documents)
     check_searches(primary, documents)
+    index_info = primary.execute("FT.INFO", "i")
+    analyzer_version = index_info[index_info.index(b"analyzer_version") + 1]
+    assert analyzer_version == (1 if archive_path.stem <= "version-3" else 2)
 
     # The stored index is small enough for exact searches. A larger one is searched on its links.
     new_documents = {f"d:{seed}": generate_document(seed) for seed in NEW_DOCUMENT_SEEDS}

@@ -1,5 +1,6 @@
 //! Builds a segment in one pass over its documents, which lie scattered in memory.
 
+use crate::analyzer::StopWords;
 use crate::index::FilterIndex;
 use crate::numeric_index::{NumericIndexBuilder, parse_numeric};
 use crate::segment::*;
@@ -8,7 +9,7 @@ use crate::term_batch::TermBatch;
 use crate::term_index::{TermIndex, hash_term};
 use crate::word_order::WordHashes;
 use roaring::RoaringBitmap;
-use vecgraft_model::{FieldDefinition, FieldKind};
+use vecgraft_model::{FieldDefinition, FieldKind, IndexOptions};
 
 /// The first this many documents predict the size of a field's batch.
 const SAMPLE_DOCUMENT_COUNT: usize = 1024;
@@ -58,18 +59,20 @@ impl OffsetSet {
 }
 
 enum FieldBuilder {
-    Terms(TermIndex, Box<TermBatch>, OffsetSet),
+    Terms(Box<TermIndex>, Box<TermBatch>, OffsetSet),
     Numeric(NumericIndexBuilder, OffsetSet),
     Vector(OffsetSet),
     RequiredVector,
 }
 
 impl FieldBuilder {
-    fn new(definition: &FieldDefinition, is_required: bool) -> Self {
+    fn new(options: &IndexOptions, definition: &FieldDefinition, is_required: bool) -> Self {
         match definition.kind {
-            FieldKind::Tag { .. } | FieldKind::Text => {
-                Self::Terms(Default::default(), Default::default(), Default::default())
-            }
+            FieldKind::Tag { .. } | FieldKind::Text => Self::Terms(
+                Box::new(TermIndex::new(options, definition)),
+                Default::default(),
+                Default::default(),
+            ),
             FieldKind::Numeric => Self::Numeric(Default::default(), Default::default()),
             FieldKind::Vector(_) if is_required => Self::RequiredVector,
             FieldKind::Vector(_) => Self::Vector(Default::default()),
@@ -88,6 +91,7 @@ impl FieldBuilder {
     fn push_document(
         &mut self,
         definition: &FieldDefinition,
+        stop_words: &StopWords,
         row: u32,
         document: &impl DocumentFields,
     ) {
@@ -105,10 +109,10 @@ impl FieldBuilder {
                     visit_terms(&definition.kind, value, |term| {
                         terms.push_term(batch, term);
                         if is_text {
-                            hashes.push_hash(hash_term(term));
+                            hashes.push_word(term, hash_term(term), stop_words);
                         }
                     });
-                    terms.word_orders.set_hashes(offset, &hashes);
+                    terms.set_words(row, &hashes);
                 }
             }
             Self::Numeric(numbers, present) => {
@@ -152,8 +156,14 @@ impl FilterIndex {
             |(row, _): &mut (u32, Document)| !members.insert_offset(*row % SEGMENT_ROW_COUNT);
         let contested_rows = (documents.extract_if(.., is_repeated).map(|(row, _)| row)).collect();
         let order = members.order_offsets(documents.iter().map(|(row, _)| row % SEGMENT_ROW_COUNT));
+        let options = &self.definition.options;
+        let stop_words = StopWords::from_options(options);
         let create_builder = |(field_index, definition)| {
-            FieldBuilder::new(definition, Some(field_index) == self.required_field_index)
+            FieldBuilder::new(
+                options,
+                definition,
+                Some(field_index) == self.required_field_index,
+            )
         };
         let mut builders = Vec::from_iter(definitions.iter().enumerate().map(create_builder));
         let (mut expiries, mut expiring_offsets) =
@@ -177,7 +187,7 @@ impl FilterIndex {
             }
             let (row, document) = &documents[index as usize];
             for (builder, definition) in builders.iter_mut().zip(definitions) {
-                builder.push_document(definition, *row, document);
+                builder.push_document(definition, &stop_words, *row, document);
             }
             if let Some(time) = get_expiry(document) {
                 expiries.push_value(row % SEGMENT_ROW_COUNT, time);

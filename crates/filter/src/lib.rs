@@ -5,18 +5,22 @@
 //! of the rows and their documents, and not of the order of the updates. This crate knows nothing
 //! of keys, shards, positions or vector contents.
 
+mod analyzer;
 mod bulk_load;
 mod column;
 mod counts;
 mod document_match;
 mod estimate;
 mod evaluation;
+mod expansion;
 mod field_reader;
 mod fingerprint;
+mod frequencies;
 pub mod growth;
 mod index;
 mod key_ranges;
 mod numeric_index;
+mod posting_table;
 mod postings;
 mod predicate;
 mod reader;
@@ -30,12 +34,15 @@ mod term_batch;
 mod term_index;
 mod term_set;
 mod term_table;
+mod text_terms;
 mod tokenizer;
 mod update;
+mod vocabulary;
 mod word_order;
 
 pub use counts::{ChangedRows, NoChanges};
 pub use estimate::CountEstimates;
+pub use expansion::Expansions;
 pub use field_reader::FieldReader;
 pub use index::FilterIndex;
 pub use numeric_index::{parse_numeric, parse_numeric_key};

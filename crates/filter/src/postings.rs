@@ -54,6 +54,16 @@ impl Postings {
         }
     }
 
+    /// Returns whether a row that is not among the ascending `rows` has the term.
+    pub fn has_other_row(&self, rows: &[u32]) -> bool {
+        let is_other = |row: u32| rows.binary_search(&row).is_err();
+        match self {
+            Self::Single(row) => is_other(*row),
+            Self::List(own_rows) => own_rows.iter().copied().any(is_other),
+            Self::Bitmap(own_rows) => own_rows.iter().any(is_other),
+        }
+    }
+
     pub fn get_document_count(&self) -> u64 {
         match self {
             Self::Single(_) => 1,

@@ -1,19 +1,23 @@
 //! Compiles a parsed filter against a schema: resolves attributes, checks their types, and
 //! normalizes terms and bounds.
 
+use crate::analyzer::StopWords;
+use crate::expansion::{Expansions, Pattern};
 use crate::key_ranges::KeyRanges;
 use crate::numeric_index::{ABSENT_KEY, ALL_KEYS, encode_key_range};
 use crate::segment::convert_expiry;
 use crate::term_index::Term;
 use crate::term_set::TermSet;
-use crate::tokenizer::{normalize_tag, split_words};
+use crate::text_terms::is_punctuation_term;
+use crate::tokenizer::normalize_tag;
 use crate::word_order::MAX_WORD_COUNT;
 use bytes::Bytes;
+use std::borrow::Cow;
 use std::ops::{Bound, RangeInclusive};
 use vecgraft_model::{CommandError, FieldKind, Filter, IndexDefinition, quote_bytes};
 
 /// `field_index` is an index into the schema's fields, and the field has the matching type.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Predicate {
     /// True if there are no operands.
     And(Vec<Predicate>),
@@ -112,16 +116,28 @@ pub struct CompiledFilter {
 }
 
 impl CompiledFilter {
-    /// Allocates nothing for `Filter::All`.
+    /// Compiles a filter whose stems and affixes match nothing. Allocates nothing for `Filter::All`.
     pub fn compile_filter(
         filter: &Filter,
         definition: &IndexDefinition,
     ) -> Result<Self, CommandError> {
+        Self::compile_expanded(filter, definition, &mut Expansions::default())
+    }
+
+    /// Records the stems and affixes of `filter` in `expansions`, and uses the terms that those have.
+    pub fn compile_expanded(
+        filter: &Filter,
+        definition: &IndexDefinition,
+        expansions: &mut Expansions,
+    ) -> Result<Self, CommandError> {
         let mut compiler = Compiler {
             definition,
+            expansions,
+            stop_words: None,
             ranges: Vec::new(),
         };
-        let root = compiler.compile_predicate(filter, false)?;
+        let root =
+            (compiler.compile_predicate(filter, false)?).unwrap_or(Predicate::Or(Vec::new()));
         Ok(Self {
             implies_membership: root.implies_membership(),
             root,
@@ -134,15 +150,18 @@ impl CompiledFilter {
     pub fn estimate_bytes(filter: &Filter, definition: &IndexDefinition) -> usize {
         /// A `Term` in a growing list, and its copy in the tokenizer.
         const WORD_BYTES: usize = 3 * size_of::<Term>();
+        /// A word's stem, and the entry of its expansion.
+        const STEM_BYTES: usize = 2 * WORD_BYTES;
         let estimate = |operand| Self::estimate_bytes(operand, definition);
         match filter {
-            Filter::And(operands) | Filter::Or(operands) => operands.iter().map(estimate).sum(),
-            Filter::Not(operand) => estimate(operand),
-            Filter::Text { attribute, phrase } => {
+            Filter::Text {
+                attributes, phrase, ..
+            } => {
                 let text_fields = (definition.fields.iter()).filter(|f| f.kind == FieldKind::Text);
-                let field_count = attribute
-                    .as_ref()
-                    .map_or_else(|| text_fields.count(), |_| 1);
+                let field_count = match attributes.len() {
+                    0 => text_fields.count(),
+                    count => count,
+                };
                 let may_end_word =
                     |byte: &&u8| !byte.is_ascii_alphanumeric() && !(0x80..0xc0).contains(*byte);
                 let word_count = 1 + 2 * phrase.iter().filter(may_end_word).count();
@@ -150,9 +169,10 @@ impl CompiledFilter {
                 let predicate_count = 1 + word_count.min(MAX_WORD_COUNT);
                 field_count
                     * (2 * (predicate_count * size_of::<Predicate>() + phrase.len())
-                        + word_count * WORD_BYTES)
+                        + word_count * WORD_BYTES
+                        + STEM_BYTES)
             }
-            _ => 0,
+            _ => filter.get_operands().iter().map(estimate).sum(),
         }
     }
 
@@ -232,45 +252,63 @@ pub fn find_field_index(
     })
 }
 
-struct Compiler<'a> {
-    definition: &'a IndexDefinition,
+pub(crate) struct Compiler<'a> {
+    pub definition: &'a IndexDefinition,
+    pub expansions: &'a mut Expansions,
+    /// Set on first use.
+    pub stop_words: Option<Cow<'static, StopWords>>,
     ranges: Vec<RangeClause>,
 }
 
 impl Compiler<'_> {
+    /// Returns `None` if `filter` has only stop words, and so is no condition.
     fn compile_predicate(
         &mut self,
         filter: &Filter,
         is_negated: bool,
-    ) -> Result<Predicate, CommandError> {
-        Ok(match filter {
+    ) -> Result<Option<Predicate>, CommandError> {
+        Ok(Some(match filter {
             Filter::All => Predicate::And(Vec::new()),
-            Filter::And(operands) => {
-                let mut predicates = self.compile_operands(operands, is_negated)?;
+            Filter::And(operands) | Filter::Or(operands) => {
+                let is_conjunction = matches!(filter, Filter::And(_));
                 // The dash of `jeans — blue` is no condition.
-                if !operands.iter().all(is_punctuation_term) {
-                    let mut operands = operands.iter();
-                    predicates.retain(|_| !operands.next().is_some_and(is_punctuation_term));
+                let drops_punctuation = is_conjunction && !operands.iter().all(is_punctuation_term);
+                let mut predicates = Vec::with_capacity(operands.len());
+                for operand in operands {
+                    let predicate = self.compile_predicate(operand, is_negated)?;
+                    let is_dropped = drops_punctuation && is_punctuation_term(operand);
+                    predicates.extend(predicate.filter(|_| !is_dropped));
                 }
-                Predicate::intersect_operands(predicates)
-            }
-            Filter::Or(operands) => {
-                Predicate::unite_operands(self.compile_operands(operands, is_negated)?)
+                match is_conjunction {
+                    _ if predicates.is_empty() && !operands.is_empty() => return Ok(None),
+                    true => Predicate::intersect_operands(predicates),
+                    false => Predicate::unite_operands(predicates),
+                }
             }
             Filter::Not(operand) => {
-                Predicate::negate_operand(self.compile_predicate(operand, !is_negated)?)
+                let predicate = self.compile_predicate(operand, !is_negated)?;
+                return Ok(predicate.map(Predicate::negate_operand));
             }
+            Filter::Optional(operand) => {
+                self.compile_predicate(operand, is_negated)?;
+                Predicate::And(Vec::new())
+            }
+            Filter::Weighted(operand, _) => return self.compile_predicate(operand, is_negated),
             Filter::Tag { attribute, tags } => {
-                let field_index = self.find_typed_field(attribute, "TAG")?;
-                let is_case_sensitive = matches!(
-                    self.definition.fields[field_index].kind,
-                    FieldKind::Tag {
-                        is_case_sensitive: true,
-                        ..
-                    }
-                );
+                let (field_index, is_case_sensitive) = self.find_tag_field(attribute)?;
                 let create_term = |tag: &Bytes| Term::new(&normalize_tag(tag, is_case_sensitive));
                 let terms = tags.iter().map(create_term).collect();
+                Predicate::Terms { field_index, terms }
+            }
+            Filter::PartialTag {
+                attribute,
+                part,
+                affix,
+            } => {
+                let (field_index, is_case_sensitive) = self.find_tag_field(attribute)?;
+                let part = normalize_tag(part, is_case_sensitive);
+                let pattern = Pattern::Partial(*affix, part[..].into());
+                let terms = self.expansions.list_terms(field_index, pattern).collect();
                 Predicate::Terms { field_index, terms }
             }
             Filter::Numeric {
@@ -285,17 +323,10 @@ impl Compiler<'_> {
                 }
             }
             Filter::Text {
-                attribute: Some(attribute),
+                attributes,
                 phrase,
-            } => compile_phrase(self.find_typed_field(attribute, "TEXT")?, phrase),
-            Filter::Text {
-                attribute: None,
-                phrase,
-            } => Predicate::unite_operands(
-                (self.definition.fields.iter().enumerate())
-                    .filter(|(_, field)| field.kind == FieldKind::Text)
-                    .map(|(field_index, _)| compile_phrase(field_index, phrase)),
-            ),
+                form,
+            } => return self.compile_text(attributes, phrase, *form),
             Filter::Missing { attribute } => Predicate::Missing {
                 field_index: find_field_index(self.definition, attribute)?,
             },
@@ -317,22 +348,24 @@ impl Compiler<'_> {
                     range_index: self.ranges.len() - 1,
                 }
             }
-        })
+        }))
     }
 
-    fn compile_operands(
-        &mut self,
-        operands: &[Filter],
-        is_negated: bool,
-    ) -> Result<Vec<Predicate>, CommandError> {
-        operands
-            .iter()
-            .map(|operand| self.compile_predicate(operand, is_negated))
-            .collect()
+    /// Returns the index of a TAG field, and whether it is case-sensitive.
+    fn find_tag_field(&self, attribute: &[u8]) -> Result<(usize, bool), CommandError> {
+        let field_index = self.find_typed_field(attribute, "TAG")?;
+        let is_case_sensitive = matches!(
+            self.definition.fields[field_index].kind,
+            FieldKind::Tag {
+                is_case_sensitive: true,
+                ..
+            }
+        );
+        Ok((field_index, is_case_sensitive))
     }
 
-    fn find_typed_field(
-        &mut self,
+    pub fn find_typed_field(
+        &self,
         attribute: &[u8],
         expected_type: &str,
     ) -> Result<usize, CommandError> {
@@ -351,27 +384,4 @@ impl Compiler<'_> {
         }
         Ok(field_index)
     }
-}
-
-/// Returns whether `filter` is a text term that has characters but no word.
-fn is_punctuation_term(filter: &Filter) -> bool {
-    match filter {
-        Filter::Text { phrase, .. } => !phrase.is_empty() && split_words(phrase).next().is_none(),
-        Filter::Or(operands) => !operands.is_empty() && operands.iter().all(is_punctuation_term),
-        _ => false,
-    }
-}
-
-fn compile_phrase(field_index: usize, phrase: &[u8]) -> Predicate {
-    let words: Vec<Term> = split_words(phrase).map(|word| Term::new(&word)).collect();
-    let create_lookup = |words: &[Term]| Predicate::Terms {
-        field_index,
-        terms: words.iter().cloned().collect(),
-    };
-    if words.len() <= 1 {
-        return create_lookup(&words);
-    }
-    let mut operands = Vec::from_iter(words.chunks(1).take(MAX_WORD_COUNT).map(create_lookup));
-    operands.push(Predicate::Phrase { field_index, words });
-    Predicate::And(operands)
 }

@@ -72,7 +72,7 @@ impl DocumentFields for VectorOnlyDocument {
 
 pub(crate) enum FieldIndex {
     /// A TAG or TEXT field, and the rows that have the field.
-    Terms(TermIndex, RoaringBitmap),
+    Terms(Box<TermIndex>, RoaringBitmap),
     /// A NUMERIC field, and the rows that have the field.
     Numeric(NumericIndex, RoaringBitmap),
     Keys(BlockBounds),

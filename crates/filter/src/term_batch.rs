@@ -220,8 +220,8 @@ impl TermBatch {
         self.keys.len()
     }
 
-    /// Calls `visit` with each term and its rows, ascending and distinct.
-    pub fn visit_terms(mut self, mut visit: impl FnMut(&[u8], &[u32])) {
+    /// Calls `visit` with each term and the sorted rows of its occurrences.
+    pub fn visit_terms(mut self, mut visit: impl FnMut(&[u8], &mut [u32])) {
         let mut offsets = vec![0_u32; self.count_terms() + 1];
         (self.postings.iter()).for_each(|&number| offsets[number as usize] += 1);
         (1..offsets.len()).for_each(|number| offsets[number] += offsets[number - 1]);
@@ -240,7 +240,7 @@ impl TermBatch {
             if !is_ascending {
                 rows.sort_unstable();
             }
-            visit(term, remove_repeats(rows));
+            visit(term, rows);
         };
         let mut buffer = [0; MAX_SHORT_TERM_BYTES];
         for (number, key) in self
@@ -257,16 +257,18 @@ impl TermBatch {
     }
 }
 
+/// Moves the repeated elements of `rows` behind the distinct ones, and returns the number of those.
 /// `rows` must be sorted and not empty. It does not branch, because frequent words repeat at random.
-fn remove_repeats(rows: &mut [u32]) -> &[u32] {
-    let (mut length, mut last_row) = (1, rows[0]);
+#[inline]
+pub(crate) fn move_repeats(rows: &mut [u32]) -> usize {
+    let (mut distinct_count, mut last_row) = (1, rows[0]);
     for index in 1..rows.len() {
         let row = rows[index];
-        rows[length] = row;
-        length += usize::from(row != last_row);
+        rows.swap(distinct_count, index);
+        distinct_count += usize::from(row != last_row);
         last_row = row;
     }
-    &rows[..length]
+    distinct_count
 }
 
 #[cfg(test)]
@@ -290,7 +292,10 @@ mod tests {
                 }
             }
         }
-        batch.visit_terms(|term, rows| assert!(rows.iter().eq(&expected.remove(term).unwrap())));
+        batch.visit_terms(|term, rows| {
+            let distinct_count = move_repeats(rows);
+            assert!((rows[..distinct_count].iter()).eq(&expected.remove(term).unwrap()));
+        });
         assert!(expected.is_empty());
     }
 }

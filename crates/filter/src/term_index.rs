@@ -1,19 +1,22 @@
 //! Maps the tags or words of one field in one segment to the documents that have them.
-//!
-//! Invariant: no entry has an empty posting list, so memory follows the live terms.
 
+use crate::analyzer::find_stem_language;
 use crate::column::Column;
 use crate::fingerprint::{NO_TERM, add_term, compute_fingerprint, compute_signature};
+use crate::frequencies::{Lengths, Repeats, list_remaining_rows};
+use crate::posting_table::{Insertion, PostingTable, Removal};
 use crate::postings::Postings;
 use crate::segment::SEGMENT_ROW_COUNT;
 use crate::sort_bounds::ValueBounds;
-use crate::term_batch::TermBatch;
-use crate::term_table::TermTable;
-use crate::word_order::WordOrders;
+use crate::term_batch::{TermBatch, move_repeats};
+use crate::term_table::TermEntry;
+use crate::vocabulary::Vocabulary;
+use crate::word_order::{WordHashes, WordOrders};
 use smallvec::SmallVec;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::AtomicU16;
 use std::sync::{Arc, LazyLock};
+use vecgraft_model::{FieldDefinition, FieldKind, IndexOptions};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Random per process, so that clients cannot choose colliding terms.
@@ -85,25 +88,64 @@ impl PostingEdit {
 pub(crate) struct TermIndex {
     /// A fingerprint rejects most documents with one memory read, where a posting list takes about eight.
     fingerprints: Column<AtomicU16>,
-    entries: TermTable,
-    /// The heap bytes of all terms and posting lists.
-    entry_bytes: usize,
+    table: PostingTable,
+    vocabulary: Vocabulary,
     pub bounds: ValueBounds,
-    /// Empty for a TAG field.
+    /// If false, the following fields stay empty.
+    is_text: bool,
     pub word_orders: WordOrders,
+    pub repeats: Repeats,
+    pub lengths: Lengths,
 }
 
 impl TermIndex {
+    pub fn new(options: &IndexOptions, field: &FieldDefinition) -> Self {
+        Self {
+            vocabulary: Vocabulary::new(find_stem_language(options, field)),
+            is_text: field.kind == FieldKind::Text,
+            ..Self::default()
+        }
+    }
+
     pub fn find_postings(&self, term: &Term) -> Option<&Postings> {
-        let number = self.entries.find_number(&term.bytes, term.hash)?;
-        Some(&self.entries.get_entry(number).postings)
+        self.table.find_postings(term)
+    }
+
+    /// Lists the words that may be inflections of the stem with `stem_hash`.
+    pub fn list_inflections(&self, stem_hash: u64) -> impl Iterator<Item = &TermEntry> {
+        (self.vocabulary.list_inflection_hashes(stem_hash))
+            .flat_map(|hash| self.table.entries.list_entries(hash))
+    }
+
+    /// Visits those that may begin with `prefix` among the last `term_count` terms whose numbers are
+    /// below `end_number`. Returns the first of those numbers.
+    pub fn scan_terms(
+        &self,
+        prefix: &[u8],
+        end_number: usize,
+        term_count: usize,
+        mut visit: impl FnMut(&TermEntry),
+    ) -> usize {
+        let end_number = end_number.min(self.vocabulary.get_term_count());
+        let first_number = end_number.saturating_sub(term_count);
+        (self.vocabulary).visit_prefixed_numbers(prefix, first_number..end_number, |number| {
+            visit(self.table.entries.get_entry(number));
+        });
+        first_number
+    }
+
+    /// Sets what a TEXT field stores of a row's value beside its postings.
+    #[inline]
+    pub fn set_words(&mut self, row: u32, words: &WordHashes) {
+        (self.word_orders).set_hashes(row % SEGMENT_ROW_COUNT, words);
+        self.lengths.set_length(row, words.get_length());
     }
 
     /// Calls `visit` with the postings of those of `terms` that a row has.
     #[inline]
     pub fn visit_postings(&self, terms: &[Term], mut visit: impl FnMut(&Postings)) {
         for terms in terms.chunks(PREFETCH_GROUP_SIZE) {
-            (self.entries).prefetch_postings(terms.iter().map(|term| term.hash));
+            (self.table.entries).prefetch_postings(terms.iter().map(|term| term.hash));
             (terms.iter().filter_map(|term| self.find_postings(term))).for_each(&mut visit);
         }
     }
@@ -123,10 +165,10 @@ impl TermIndex {
             for edit in edits {
                 (self.fingerprints).prefetch_value(edit.row % SEGMENT_ROW_COUNT);
             }
-            (self.entries).prefetch_postings(edits.iter().map(|edit| edit.hash));
+            (self.table.entries).prefetch_postings(edits.iter().map(|edit| edit.hash));
             for edit in edits {
                 match edit.is_insert {
-                    true => self.insert_postings(&edit.term, edit.hash, &[edit.row]),
+                    true => self.insert_postings(&edit.term, edit.hash, &mut [edit.row]),
                     false => self.remove_posting(&edit.term, edit.hash, edit.row),
                 }
             }
@@ -134,7 +176,7 @@ impl TermIndex {
     }
 
     pub fn insert_batch(&mut self, mut batch: TermBatch) {
-        self.entries.reserve_terms(batch.count_terms());
+        self.table.entries.reserve_terms(batch.count_terms());
         batch.visit_terms(|term, rows| self.insert_postings(term, hash_term(term), rows));
     }
 
@@ -147,47 +189,44 @@ impl TermIndex {
         }
     }
 
-    /// `rows` must be ascending, distinct and not empty.
-    fn insert_postings(&mut self, term: &[u8], hash: u64, rows: &[u32]) {
-        for offset in rows.iter().map(|row| row % SEGMENT_ROW_COUNT) {
+    /// `rows` has one element for each occurrence. It must be sorted and not empty, and only its first
+    /// row may have the term already.
+    fn insert_postings(&mut self, term: &[u8], hash: u64, rows: &mut [u32]) {
+        let distinct_count = move_repeats(rows);
+        let distinct_rows = &rows[..distinct_count];
+        for offset in distinct_rows.iter().map(|row| row % SEGMENT_ROW_COUNT) {
             let fingerprint = add_term(self.get_fingerprint(offset), compute_fingerprint(hash));
             self.fingerprints.set_value(offset, fingerprint);
         }
-        let number = self.entries.find_number(term, hash).unwrap_or_else(|| {
-            self.entry_bytes += count_heap_bytes(term);
-            self.entries.insert_term(term, hash)
-        });
-        let postings = &mut self.entries.get_entry_mut(number).postings;
-        self.entry_bytes -= postings.get_memory_bytes();
-        postings.insert_rows(rows);
-        self.entry_bytes += postings.get_memory_bytes();
+        let insertion = self.table.insert_rows(term, hash, distinct_rows);
+        if matches!(insertion, Insertion::NewTerm) {
+            self.vocabulary.push_term(term, hash);
+        }
+        let repeated_rows = list_remaining_rows(rows, distinct_count, &insertion);
+        if self.is_text && !repeated_rows.is_empty() {
+            self.repeats.insert_rows(term, hash, repeated_rows);
+        }
     }
 
-    /// Does nothing if the posting is absent. The caller removes all of a document's terms together.
+    /// Removes one occurrence, if there is one. The caller removes all of a document's together.
     fn remove_posting(&mut self, term: &[u8], hash: u64, row: u32) {
-        let Some(number) = self.entries.find_number(term, hash) else {
-            return;
-        };
-        let postings = &mut self.entries.get_entry_mut(number).postings;
-        self.entry_bytes -= postings.get_memory_bytes();
-        if postings.remove_row(row) {
-            self.fingerprints
-                .set_value(row % SEGMENT_ROW_COUNT, NO_TERM);
+        match self.table.remove_row(term, hash, row) {
+            Removal::Absent => return self.repeats.remove_row(term, hash, row),
+            Removal::Row => {}
+            Removal::Term(number) => self.vocabulary.remove_term(number, term, hash),
         }
-        if postings.get_document_count() > 0 {
-            self.entry_bytes += postings.get_memory_bytes();
-        } else {
-            self.entry_bytes -= count_heap_bytes(term);
-            self.entries.remove_term(number, hash);
-        }
+        (self.fingerprints).set_value(row % SEGMENT_ROW_COUNT, NO_TERM);
     }
 
     /// Returns an estimate, in constant time.
     pub fn get_memory_bytes(&self) -> usize {
-        self.entries.get_memory_bytes()
+        size_of::<Self>()
+            + self.table.get_memory_bytes()
+            + self.vocabulary.get_memory_bytes()
             + self.fingerprints.get_memory_bytes()
             + self.bounds.get_memory_bytes()
             + self.word_orders.get_memory_bytes()
-            + self.entry_bytes
+            + self.repeats.get_memory_bytes()
+            + self.lengths.get_memory_bytes()
     }
 }

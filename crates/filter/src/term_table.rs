@@ -96,6 +96,11 @@ impl TermTable {
         numbers.find(|&number| *self.get_entry(number).term == *term)
     }
 
+    /// Lists the entries whose hash may have the given low half.
+    pub fn list_entries(&self, hash: u32) -> impl Iterator<Item = &TermEntry> {
+        (self.list_candidates(hash.into())).map(|(_, number)| self.get_entry(number))
+    }
+
     /// Prefetches the postings of a few terms in three passes, each of which reads what the one
     /// before requested, so that the cache misses of a pass overlap.
     #[inline]

@@ -3,6 +3,7 @@
 //! A task changes one field of one segment. It compares, parses and splits the values without a lock,
 //! and takes the field's lock for a bounded number of edits, and not at all if no value changes.
 
+use crate::analyzer::StopWords;
 use crate::index::FilterIndex;
 use crate::numeric_index::parse_numeric;
 use crate::segment::*;
@@ -216,13 +217,14 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
                 };
                 for value in &*values {
                     (terms.word_orders).prefetch_hashes(value.row % SEGMENT_ROW_COUNT);
+                    terms.lengths.prefetch_length(value.row);
                 }
                 terms.edit_postings(edits);
                 for value in &*values {
                     terms
                         .bounds
                         .edit_row(value.row, value.prefix, value.is_insert);
-                    (terms.word_orders).set_hashes(value.row % SEGMENT_ROW_COUNT, &value.hashes);
+                    terms.set_words(value.row, &value.hashes);
                 }
                 for value in values.drain(..) {
                     field.set_presence(value.row, value.is_insert);
@@ -231,17 +233,19 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
             edits.clear();
         };
         let max_edit_count = self.policy.get_max_edit_count();
+        let (options, mut stop_words) = (&self.index.definition.options, None);
         for (row, old_value, new_value) in
             self.list_changes(|document| document.get_value(&definition.identifier))
         {
             for (value, is_insert) in [(old_value, false), (new_value, true)] {
                 let Some(value) = value else { continue };
                 let mut hashes = WordHashes::default();
-                let has_hashes = is_insert && matches!(definition.kind, FieldKind::Text);
+                let stop_words = (is_insert && definition.kind == FieldKind::Text)
+                    .then(|| &**stop_words.get_or_insert_with(|| StopWords::from_options(options)));
                 visit_terms(&definition.kind, value, |term| {
                     let edit = PostingEdit::new(term, row, is_insert);
-                    if has_hashes {
-                        hashes.push_hash(edit.hash);
+                    if let Some(stop_words) = stop_words {
+                        hashes.push_word(term, edit.hash, stop_words);
                     }
                     edits.push(edit);
                     if edits.len() == max_edit_count {

@@ -3,6 +3,7 @@
 //! If a row has a word, and only one of its bytes is that word's hash, then that byte is the word. So
 //! the answers are exact, although the hashes collide.
 
+use crate::analyzer::StopWords;
 use crate::column::Column;
 use crate::term_index::Term;
 use std::sync::atomic::AtomicU64;
@@ -22,11 +23,24 @@ fn shorten_hash(hash: u64) -> u8 {
 pub(crate) struct WordHashes {
     bytes: [u8; MAX_WORD_COUNT],
     word_count: usize,
+    stop_word_count: usize,
 }
 
 impl WordHashes {
     #[inline]
-    pub fn push_hash(&mut self, hash: u64) {
+    pub fn push_word(&mut self, word: &[u8], hash: u64, stop_words: &StopWords) {
+        self.push_hash(hash);
+        self.stop_word_count += usize::from(stop_words.contains_hashed_word(word, hash));
+    }
+
+    /// Returns the length that scores use.
+    #[inline]
+    pub fn get_length(&self) -> usize {
+        self.word_count - self.stop_word_count
+    }
+
+    #[inline]
+    fn push_hash(&mut self, hash: u64) {
         self.bytes[self.word_count % MAX_WORD_COUNT] = shorten_hash(hash);
         self.word_count += 1;
     }

@@ -12,8 +12,8 @@ use vecgraft_filter::{
     RowUpdate, SEGMENT_ROW_COUNT, SketchWriter, get_segment_index, update_filters,
 };
 use vecgraft_model::{
-    ElementType, FieldDefinition, FieldKind, Filter, IndexDefinition, Metric, VectorAlgorithm,
-    VectorFormat, VectorOptions,
+    ElementType, FieldDefinition, FieldKind, Filter, IndexDefinition, Metric, TextForm,
+    VectorAlgorithm, VectorFormat, VectorOptions,
 };
 
 const ATTRIBUTES: [&str; 4] = ["tag", "number", "text", "vector"];
@@ -171,7 +171,8 @@ fn generate_filter(random: &mut StdRng, depth: u32) -> Filter {
             upper: generate_bound(random),
         },
         3 => Filter::Text {
-            attribute: random.random_bool(0.5).then(|| "text".into()),
+            attributes: Vec::from_iter(random.random_bool(0.5).then(|| "text".into())),
+            form: TextForm::Quoted,
             phrase: generate_terms(random, 2).join("-").into(),
         },
         4 => Filter::Missing {
@@ -224,6 +225,7 @@ fn evaluate_directly(filter: &Filter, source: &Source, row: u32, document: &Docu
             field_index => document.values[field_index].is_none(),
         },
         Filter::VectorRange { .. } => source.range_matches.contains(row),
+        _ => unreachable!("generate_filter must not yield {filter:?}"),
     }
 }
 

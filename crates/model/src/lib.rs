@@ -12,6 +12,7 @@ mod node_status;
 mod query;
 mod reply;
 mod schema;
+mod text;
 
 pub use command::*;
 pub use error::*;
@@ -22,3 +23,4 @@ pub use node_status::*;
 pub use query::*;
 pub use reply::*;
 pub use schema::*;
+pub use text::*;

@@ -1,6 +1,6 @@
 //! A parsed `FT.SEARCH` request, with all parameters substituted, and its result.
 
-use crate::Position;
+use crate::{Affix, Position, TextForm};
 use bytes::Bytes;
 use std::ops::{Bound, Range};
 use std::time::Duration;
@@ -67,11 +67,12 @@ pub enum Filter {
         lower: Bound<f64>,
         upper: Bound<f64>,
     },
-    /// Matches the consecutive words of `phrase`, in any TEXT field if `attribute` is `None`.
+    /// Matches the consecutive words of `phrase`, in one of `attributes` or else any TEXT field.
     /// `phrase` keeps its backslash escapes, as a TEXT value does.
     Text {
-        attribute: Option<Bytes>,
+        attributes: Vec<Bytes>,
         phrase: Bytes,
+        form: TextForm,
     },
     Missing {
         attribute: Bytes,
@@ -82,36 +83,54 @@ pub enum Filter {
         radius: f32,
         score_field: Option<Bytes>,
     },
+    /// Matches documents that have a tag of which `part` is the `affix`.
+    PartialTag {
+        attribute: Bytes,
+        part: Bytes,
+        affix: Affix,
+    },
+    /// Matches every document, and adds the score of its operand.
+    Optional(Box<Filter>),
+    /// Multiplies the score of its operand.
+    Weighted(Box<Filter>, f64),
 }
 
 impl Filter {
-    /// Returns false only if no text term has several words.
+    pub fn get_operands(&self) -> &[Self] {
+        match self {
+            Self::And(operands) | Self::Or(operands) => operands,
+            Self::Not(operand) | Self::Optional(operand) | Self::Weighted(operand, _) => {
+                std::slice::from_ref(operand)
+            }
+            _ => &[],
+        }
+    }
+
+    /// Returns false only if no term has several words, or is compared with the whole vocabulary.
     pub fn may_have_phrase(&self) -> bool {
         match self {
-            Self::And(operands) | Self::Or(operands) => operands.iter().any(Self::may_have_phrase),
-            Self::Not(operand) => operand.may_have_phrase(),
-            Self::Text { phrase, .. } => !phrase.iter().all(u8::is_ascii_alphanumeric),
-            _ => false,
+            Self::Text { phrase, form, .. } => {
+                matches!(form, TextForm::Partial(_))
+                    || !phrase.iter().all(u8::is_ascii_alphanumeric)
+            }
+            Self::PartialTag { .. } => true,
+            _ => self.get_operands().iter().any(Self::may_have_phrase),
         }
     }
 
     pub fn has_vector_range(&self) -> bool {
-        match self {
-            Self::And(operands) | Self::Or(operands) => operands.iter().any(Self::has_vector_range),
-            Self::Not(operand) => operand.has_vector_range(),
-            _ => matches!(self, Self::VectorRange { .. }),
-        }
+        matches!(self, Self::VectorRange { .. })
+            || self.get_operands().iter().any(Self::has_vector_range)
     }
 
     /// Counts each condition, negation and tag.
     pub fn count_terms(&self) -> usize {
+        let operand_count = self.get_operands().iter().map(Self::count_terms).sum();
         match self {
-            Self::And(operands) | Self::Or(operands) => {
-                operands.iter().map(Self::count_terms).sum()
-            }
-            Self::Not(operand) => 1 + operand.count_terms(),
+            Self::And(_) | Self::Or(_) => operand_count,
             Self::Tag { tags, .. } => 1 + tags.len(),
-            _ => 1,
+            Self::Text { attributes, .. } => attributes.len().max(1),
+            _ => 1 + operand_count,
         }
     }
 }

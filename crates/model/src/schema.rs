@@ -1,5 +1,6 @@
 //! Index definitions, as given to `FT.CREATE`.
 
+use crate::Analyzer;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +78,7 @@ pub enum FieldKind {
     Vector(VectorOptions),
 }
 
-/// The options of a field that change no result. Clients compare `FT.INFO` with their schema.
+/// The options of a field. Some change no result, but clients compare `FT.INFO` with their schema.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FieldOptions {
     /// `SORTABLE`.
@@ -109,6 +110,7 @@ pub struct IndexOptions {
     pub omits_highlighting: bool,
     /// `MAXTEXTFIELDS`.
     pub has_max_text_fields: bool,
+    pub analyzer: Analyzer,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -71,6 +71,14 @@ impl RowChanges {
         undo.get_old_document(*self.old_documents.get(&address)?)
     }
 
+    /// Lists the members that the changed rows had at the position, in no particular order.
+    pub fn list_old_documents<'u>(
+        &self,
+        undo: &'u UndoReader,
+    ) -> impl Iterator<Item = Document<'u>> {
+        (self.old_documents.values()).filter_map(|&change| undo.get_old_document(change))
+    }
+
     /// Calls `read` with the changes of one partition, which follow the undo log while it runs.
     pub fn read_partition<Output>(
         &mut self,

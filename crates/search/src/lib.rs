@@ -11,6 +11,7 @@
 
 mod changed_rows;
 mod exact;
+mod expansion;
 mod filtered;
 mod match_source;
 mod missed_nodes;
@@ -101,6 +102,16 @@ enum Interruption {
 impl<Error: Into<ReadError>> From<Error> for Interruption {
     fn from(error: Error) -> Self {
         Self::Read(error.into())
+    }
+}
+
+impl Interruption {
+    /// For the steps outside an attempt, which begin again at a new position.
+    fn into_read_error(self) -> ReadError {
+        match self {
+            Self::Restart => ReadError::PinLost,
+            Self::Read(error) => error,
+        }
     }
 }
 

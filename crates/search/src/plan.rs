@@ -1,13 +1,14 @@
 //! Validates a request against the catalog and binds its names to fields and tables.
 
 use crate::Interruption;
+use crate::expansion::fill_expansions;
 use crate::order::{SortColumn, SortPlan};
 use crate::view::RowLayout;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use vecgraft_distance::convert_to_score;
-use vecgraft_filter::{CompiledFilter, FilterIndex, find_field_index};
+use vecgraft_filter::{CompiledFilter, Expansions, FilterIndex, find_field_index};
 use vecgraft_model::*;
 use vecgraft_state::catalog::{Catalog, IndexEntry, IndexId};
 use vecgraft_state::effort::EffortModel;
@@ -49,7 +50,7 @@ pub(crate) struct SearchPlan {
     /// That of the row field, unless the search is an unfiltered KNN, which seldom needs it.
     pub node_filter: Option<Arc<FilterIndex>>,
     /// For `filter`.
-    _charge: ReplyCharge,
+    charge: ReplyCharge,
 }
 
 impl SearchPlan {
@@ -64,8 +65,11 @@ impl SearchPlan {
     ) -> Result<Self, ReadError> {
         let definition = &*index.definition;
         let mut charge = ReplyCharge::default();
-        charge.grow_to(CompiledFilter::estimate_bytes(&request.filter, definition))?;
-        let mut filter = CompiledFilter::compile_filter(&request.filter, definition)?;
+        let filter_bytes = CompiledFilter::estimate_bytes(&request.filter, definition);
+        charge.grow_to(filter_bytes)?;
+        let mut expansions = Expansions::default();
+        let filter =
+            CompiledFilter::compile_expanded(&request.filter, definition, &mut expansions)?;
         let state = undo.lock_state(store)?;
         if !catalog.is_index_ready(index) {
             let (name, percent) = (definition.name.escape_ascii(), state.sweep_percent);
@@ -79,9 +83,6 @@ impl SearchPlan {
             Some(pinned) => pinned.has_expired_members,
             None => catalog.has_expired_documents() && state.has_expired_members(index.id),
         };
-        if has_expired_members {
-            filter.exclude_expired(definition, catalog.expired_times.list_ranges());
-        }
         let mut clauses = SmallVec::<[VectorClause; 1]>::new();
         for range in filter.get_ranges() {
             clauses.push(bind_clause(
@@ -127,10 +128,21 @@ impl SearchPlan {
             sort_plan: None,
             layout,
             node_filter,
-            _charge: charge,
+            charge,
         };
         plan.check_score_aliases(definition)?;
         plan.sort_plan = plan.bind_sort_order(request, definition)?;
+        if expansions.has_patterns() {
+            fill_expansions(store, undo, catalog, &plan, definition, &mut expansions)?;
+        }
+        if expansions.has_terms() {
+            (plan.charge).grow_to(2 * filter_bytes + expansions.count_bytes()?)?;
+            plan.filter =
+                CompiledFilter::compile_expanded(&request.filter, definition, &mut expansions)?;
+        }
+        if has_expired_members {
+            (plan.filter).exclude_expired(definition, catalog.expired_times.list_ranges());
+        }
         Ok(plan)
     }
 

@@ -97,6 +97,7 @@ impl From<IndexOptions> for model::IndexOptions {
             omits_offsets: old.omits_offsets,
             omits_highlighting: old.omits_highlighting,
             has_max_text_fields: old.has_max_text_fields,
+            analyzer: model::Analyzer::Version1,
         }
     }
 }

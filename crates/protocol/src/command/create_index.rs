@@ -3,8 +3,9 @@
 use super::arguments::{Arguments, check_unreserved, create_unsupported_error, create_value_error};
 use bytes::Bytes;
 use vecgraft_model::{
-    CommandError, DEFAULT_TARGET_RECALL, ElementType, FieldDefinition, FieldKind, IndexDefinition,
-    MAX_DIMENSION, MAX_FIELD_COUNT, MAX_NAME_BYTES, MAX_PREFIX_COUNT, Metric, VectorAlgorithm,
+    Analyzer, CommandError, DEFAULT_TARGET_RECALL, ElementType, FieldDefinition, FieldKind,
+    IndexDefinition, IndexOptions, Language, MAX_DIMENSION, MAX_FIELD_COUNT, MAX_NAME_BYTES,
+    MAX_PREFIX_COUNT, MAX_STOP_WORD_BYTES, MAX_STOP_WORD_COUNT, Metric, VectorAlgorithm,
     VectorFormat, VectorOptions, quote_bytes,
 };
 
@@ -18,7 +19,10 @@ pub(super) fn parse_index_definition(
         prefixes: Vec::new(),
         fields: Vec::new(),
         skips_initial_scan: false,
-        options: Default::default(),
+        options: IndexOptions {
+            analyzer: Analyzer::Version2(Language::default()),
+            ..IndexOptions::default()
+        },
     };
     parse_index_options(arguments, &mut definition)?;
     while definition.fields.is_empty() || !arguments.is_empty() {
@@ -62,37 +66,24 @@ fn parse_index_options(
                 }
             },
             "PREFIX" => {
-                let prefixes = arguments
-                    .take_counted("PREFIX count", MAX_PREFIX_COUNT)?
-                    .take_rest();
-                if let Some(prefix) = prefixes.iter().find(|prefix| prefix.len() > MAX_NAME_BYTES) {
-                    let expected = format_args!("at most {MAX_NAME_BYTES} bytes");
-                    return Err(create_value_error("PREFIX", prefix, expected));
-                }
-                definition.prefixes = prefixes
-                    .iter()
-                    .map(|prefix| Bytes::copy_from_slice(prefix))
-                    .collect();
+                let prefixes = arguments.take_counted("PREFIX count", MAX_PREFIX_COUNT)?;
+                definition.prefixes = copy_strings(prefixes, "PREFIX", MAX_NAME_BYTES)?;
             }
             "SKIPINITIALSCAN" => definition.skips_initial_scan = true,
             "STOPWORDS" => {
-                if !arguments
-                    .take_counted("STOPWORDS count", usize::MAX)?
-                    .is_empty()
-                {
-                    return Err(create_unsupported_error("a STOPWORDS list"));
-                }
-                options.stop_words = Some(Vec::new());
+                let words = arguments.take_counted("STOPWORDS count", MAX_STOP_WORD_COUNT)?;
+                options.stop_words = Some(copy_strings(words, "STOPWORDS", MAX_STOP_WORD_BYTES)?);
             }
-            // These affect only relevance ranking, or the memory that Redis spends on it.
+            "LANGUAGE" => options.analyzer = Analyzer::Version2(parse_language(arguments)?),
             "SCORE" => options.default_score = Some(arguments.take_number("SCORE", 0.0..=1.0)?),
+            // These affect only the memory that Redis spends on an index.
             "MAXTEXTFIELDS" => options.has_max_text_fields = true,
             "NOFREQS" => options.omits_frequencies = true,
             "NOHL" => options.omits_highlighting = true,
             "NOOFFSETS" => options.omits_offsets = true,
             "NOFIELDS" => options.omits_field_flags = true,
-            "FILTER" | "LANGUAGE" | "LANGUAGE_FIELD" | "SCORE_FIELD" | "PAYLOAD_FIELD"
-            | "TEMPORARY" | "INDEXALL" => {
+            "FILTER" | "LANGUAGE_FIELD" | "SCORE_FIELD" | "PAYLOAD_FIELD" | "TEMPORARY"
+            | "INDEXALL" => {
                 return Err(create_unsupported_error(format_args!(
                     "FT.CREATE option {}",
                     &*option
@@ -101,6 +92,32 @@ fn parse_index_options(
             _ => return Err(arguments.create_option_error(&option)),
         }
     }
+}
+
+/// Copies the remaining `arguments`, so that the catalog does not retain the request.
+fn copy_strings(
+    mut arguments: Arguments,
+    parameter: &str,
+    max_bytes: usize,
+) -> Result<Vec<Bytes>, CommandError> {
+    let copy_string = |string: &Bytes| match string.len() <= max_bytes {
+        true => Ok(Bytes::copy_from_slice(string)),
+        false => Err(create_value_error(
+            parameter,
+            string,
+            format_args!("at most {max_bytes} bytes"),
+        )),
+    };
+    arguments.take_rest().iter().map(copy_string).collect()
+}
+
+pub(super) fn parse_language(arguments: &mut Arguments) -> Result<Language, CommandError> {
+    let name = arguments.take_borrowed("LANGUAGE")?;
+    let entry = (Language::NAMES.iter()).find(|(_, own)| name.eq_ignore_ascii_case(own.as_bytes()));
+    entry.map(|&(language, _)| language).ok_or_else(|| {
+        let names = Language::NAMES.map(|(_, name)| name).join(", ");
+        create_value_error("LANGUAGE", name, format_args!("one of {names}"))
+    })
 }
 
 fn parse_field(arguments: &mut Arguments) -> Result<FieldDefinition, CommandError> {

@@ -1,7 +1,8 @@
 //! Parses the options of `FT.SEARCH`. The query string is parsed by `crate::query`.
 
 use super::arguments::{Arguments, check_unreserved, create_unsupported_error};
-use crate::query::{Dialect, parse_query};
+use super::create_index::parse_language;
+use crate::query::{Dialect, QueryOptions, parse_query};
 use bytes::Bytes;
 use std::time::Duration;
 use vecgraft_model::{
@@ -34,7 +35,7 @@ impl SearchParser {
         let query = arguments.take_borrowed("query")?;
         let parsed_query = self
             .parse_options(arguments, &mut request)
-            .and_then(|dialect| parse_query(query, &self.parameters, dialect));
+            .and_then(|options| parse_query(query, &self.parameters, options));
         self.parameters.clear();
         let parsed_query = parsed_query?;
         (request.filter, request.knn) = (parsed_query.filter, parsed_query.knn);
@@ -59,8 +60,8 @@ impl SearchParser {
         &mut self,
         arguments: &mut Arguments,
         request: &mut SearchRequest,
-    ) -> Result<Dialect, CommandError> {
-        let (mut omits_content, mut dialect) = (false, Dialect::Version2);
+    ) -> Result<QueryOptions, CommandError> {
+        let (mut omits_content, mut options) = (false, QueryOptions::default());
         while !arguments.is_empty() {
             let option = arguments.take_keyword("option")?;
             match &*option {
@@ -74,7 +75,7 @@ impl SearchParser {
                         .take_number("LIMIT count", 0..=MAX_RESULT_COUNT - request.offset)?;
                 }
                 "DIALECT" => {
-                    dialect = match arguments.take_number("DIALECT", 1..=4)? {
+                    options.dialect = match arguments.take_number("DIALECT", 1..=4)? {
                         1 => Dialect::Version1,
                         _ => Dialect::Version2,
                     }
@@ -83,11 +84,14 @@ impl SearchParser {
                     let timeout_ms = arguments.take_number("TIMEOUT", 0..=u64::MAX)?;
                     request.timeout = Some(Duration::from_millis(timeout_ms));
                 }
-                // A search has no stemming or stop words, and always counts.
-                "VERBATIM" | "NOSTOPWORDS" | "WITHCOUNT" | "WITHOUTCOUNT" => {}
+                "VERBATIM" => options.words.skips_stemming = true,
+                "NOSTOPWORDS" => options.words.keeps_stop_words = true,
+                "LANGUAGE" => options.words.language = Some(parse_language(arguments)?),
+                // A search always counts.
+                "WITHCOUNT" | "WITHOUTCOUNT" => {}
                 "WITHSCORES" | "WITHPAYLOADS" | "WITHSORTKEYS" | "FILTER" | "GEOFILTER"
                 | "INKEYS" | "INFIELDS" | "SUMMARIZE" | "HIGHLIGHT" | "SLOP" | "INORDER"
-                | "LANGUAGE" | "EXPANDER" | "SCORER" | "EXPLAINSCORE" | "PAYLOAD" | "FORMAT" => {
+                | "EXPANDER" | "SCORER" | "EXPLAINSCORE" | "PAYLOAD" | "FORMAT" => {
                     return Err(create_unsupported_error(format_args!(
                         "FT.SEARCH option {}",
                         &*option
@@ -99,7 +103,7 @@ impl SearchParser {
         if omits_content {
             request.projection = Projection::KeysOnly;
         }
-        Ok(dialect)
+        Ok(options)
     }
 
     fn parse_parameters(&mut self, arguments: &mut Arguments) -> Result<(), CommandError> {

@@ -6,11 +6,13 @@ use super::field_terms::{accept_comparison, parse_bracket_term, parse_tag_list};
 use super::lexer::*;
 use bytes::Bytes;
 use std::cell::Cell;
-use vecgraft_model::Filter;
+use vecgraft_model::{Filter, TextForm};
 use winnow::stream::Stream;
 
 /// Bounds the recursion of the parser and of everything that walks its result.
 const MAX_NESTING_DEPTH: usize = 64;
+/// Even at the greatest depth, the product of the weights is finite.
+const MAX_WEIGHT: f64 = 1e4;
 
 pub(super) fn parse_alternation(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
     let (has_alternation, has_conjunction) = (Cell::new(false), Cell::new(false));
@@ -64,42 +66,43 @@ fn parse_operand(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter
     input.state.nesting_depth += 1;
     skip_separators(input);
     check_number_term(input)?;
-    let operand = if accept_symbol(input, "-") {
-        let negated = parse_operand(input, text_fields)?;
-        if !matches!(skip_separators(input), None | Some(b')' | b'=' | b'-')) {
-            require_dialect_2(input, "a term after a negation without parentheses")?;
+    let operand = if let Some(operator @ (b'-' | b'~')) = input.peek_token() {
+        input.next_token();
+        let operand = Box::new(parse_operand(input, text_fields)?);
+        if skip_separators(input).is_some_and(|byte| ![b')', b'=', operator].contains(&byte)) {
+            require_dialect_2(input, "a term after a negation or '~' without parentheses")?;
         }
-        Filter::Not(Box::new(negated))
+        match operator {
+            b'-' => Filter::Not(operand),
+            _ => Filter::Optional(operand),
+        }
     } else {
-        let mut atom = parse_atom(input, text_fields)?;
+        let (mut atom, mut weight) = (parse_atom(input, text_fields)?, None);
         accept_attributes(input, |input, name, start| {
-            parse_atom_attribute(input, &mut atom, name, start)
+            parse_atom_attribute(input, &mut atom, &mut weight, name, start)
         })?;
-        atom
+        match weight {
+            Some(weight) => Filter::Weighted(Box::new(atom), weight),
+            None => atom,
+        }
     };
     input.state.nesting_depth -= 1;
     Ok(operand)
 }
 
-/// Refuses a number with a sign or a decimal point. Redis reads it as one word, which matches only
-/// a value that escapes the punctuation, whereas it looks like a negation or a phrase.
+/// Refuses a number that begins with a sign or a decimal point. Redis reads it as one word, which
+/// matches only a value that escapes the punctuation, whereas it looks like a negation.
 fn check_number_term(input: &Input) -> ParseResult<()> {
-    let digit_count = input
-        .iter()
-        .take_while(|byte| byte.is_ascii_digit())
-        .count();
     let word_length = |text: &[u8]| text.iter().take_while(|&&byte| is_word_byte(byte)).count();
-    let is_number = match &input[digit_count..] {
-        [b'.', ..] => true,
-        _ if digit_count > 0 => false,
-        [b'-', b'0'..=b'9', ..] | [b'-', b'.', b'0'..=b'9', ..] => true,
+    let is_number = match input.input {
+        [b'.', ..] | [b'-', b'0'..=b'9', ..] | [b'-', b'.', b'0'..=b'9', ..] => true,
         [b'-', rest @ ..] => rest[..word_length(rest)].eq_ignore_ascii_case(b"inf"),
         _ => false,
     };
     if is_number {
         return Err(create_error(
             input,
-            r#"a number with '-' or '.' is ambiguous as a text term: write -(5) for a negation, "3.5" for a phrase, or \-5 for one word"#,
+            r#"a number that begins with '-' or '.' is ambiguous as a text term: write -(5) for a negation, "5" for the digits, or \-5 for one word"#,
         ));
     }
     Ok(())
@@ -111,7 +114,8 @@ fn parse_atom(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
             if peek_word_part(&input[1..]).is_some()
                 && peek_unicode_space(&input[1..]).is_none() =>
         {
-            fail_unsupported(input, "suffix and infix matching")
+            input.next_token();
+            parse_words(input, text_fields, true)
         }
         Some(b'*') if !text_fields.is_empty() => Err(create_error(
             input,
@@ -134,7 +138,6 @@ fn parse_atom(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
             Ok(group)
         }
         Some(b'@') => parse_field_term(input),
-        Some(b'~') => fail_unsupported(input, "the optional operator '~'"),
         Some(b'%') => fail_unsupported(input, "fuzzy matching"),
         _ if input.starts_with(b"w'") => fail_unsupported(input, "wildcard matching"),
         _ => accept_missing_term(input)?.map_or_else(|| parse_text_term(input, text_fields), Ok),
@@ -181,32 +184,51 @@ fn parse_scoped_operand(input: &mut Input, text_fields: &[Bytes]) -> ParseResult
 }
 
 fn parse_text_term(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter> {
-    let phrase = if peek_byte(input) == Some(b'$') {
-        parse_parameter(input)?.clone()
+    if peek_byte(input) == Some(b'$') {
+        let (phrase, options) = (parse_parameter(input)?.clone(), input.state.options.words);
+        create_text_term(
+            input,
+            phrase,
+            text_fields,
+            TextForm::Unquoted(options),
+            false,
+        )
     } else if let Some(phrase) = accept_quoted(input)? {
-        phrase
+        create_text_term(input, phrase, text_fields, TextForm::Quoted, false)
     } else {
-        return parse_list(input, Filter::And, skip_word_punctuation, |input| {
-            let word = take_word(input);
-            if word.is_empty() {
-                return fail_expecting(input, "a term, '*' or '('");
-            }
-            let word = share_bytes(input, word);
-            if peek_word_punctuation(input).is_some() {
-                count_terms(input, text_fields.len().max(1))?;
-            }
-            create_text_term(input, word, text_fields)
-        });
-    };
-    create_text_term(input, phrase, text_fields)
+        parse_words(input, text_fields, false)
+    }
+}
+
+/// Parses words that punctuation joins into one operand.
+fn parse_words(
+    input: &mut Input,
+    text_fields: &[Bytes],
+    is_open_at_start: bool,
+) -> ParseResult<Filter> {
+    let is_open_at_start = Cell::new(is_open_at_start);
+    parse_list(input, Filter::And, skip_word_punctuation, |input| {
+        let word = take_word(input);
+        if word.is_empty() {
+            return fail_expecting(input, "a term, '*' or '('");
+        }
+        let word = share_bytes(input, word);
+        if peek_word_punctuation(input).is_some() {
+            count_terms(input, text_fields.len().max(1))?;
+        }
+        let form = TextForm::Unquoted(input.state.options.words);
+        create_text_term(input, word, text_fields, form, is_open_at_start.take())
+    })
 }
 
 /// Returns the length of the punctuation at the start of `text` that joins two words into one
-/// operand: a hyphen, an apostrophe, or any that is not ASCII except commas and periods.
+/// operand: a hyphen, an apostrophe, a period before a digit, or any that is not ASCII except commas and periods.
 fn peek_word_punctuation(text: &[u8]) -> Option<usize> {
     const COMMAS_AND_PERIODS: &str = "，、､﹐﹑،。｡．﹒۔।";
     match text.first()? {
         b'-' | b'\'' => Some(1),
+        // As in `No.5`.
+        b'.' => text.get(1).is_some_and(u8::is_ascii_digit).then_some(1),
         _ => peek_unicode_separator(text)
             .filter(|&separator| {
                 !separator.is_whitespace() && !COMMAS_AND_PERIODS.contains(separator)
@@ -235,24 +257,21 @@ fn create_text_term(
     input: &mut Input,
     phrase: Bytes,
     text_fields: &[Bytes],
+    form: TextForm,
+    is_open_at_start: bool,
 ) -> ParseResult<Filter> {
-    if input.starts_with(b"*") {
-        return fail_unsupported(input, "prefix matching");
-    }
     count_expanded_bytes(input, phrase.len() * text_fields.len().saturating_sub(1))?;
-    let create_term = |attribute: Option<&Bytes>| Filter::Text {
-        attribute: attribute.cloned(),
-        phrase: phrase.clone(),
-    };
-    Ok(match text_fields {
-        [] | [_] => create_term(text_fields.first()),
-        _ => Filter::Or(text_fields.iter().map(Some).map(create_term).collect()),
+    Ok(Filter::Text {
+        attributes: text_fields.to_vec(),
+        phrase,
+        form: accept_affix(input, is_open_at_start)?.map_or(form, TextForm::Partial),
     })
 }
 
 fn parse_atom_attribute(
     input: &mut Input,
     atom: &mut Filter,
+    weight: &mut Option<f64>,
     name: &[u8],
     start: &[u8],
 ) -> ParseResult<()> {
@@ -260,9 +279,12 @@ fn parse_atom_attribute(
         (Filter::VectorRange { score_field, .. }, b"YIELD_DISTANCE_AS") => {
             *score_field = Some(parse_string_value(input, "a field name")?);
         }
-        // A range search chooses its own effort, and text matches are not ranked.
-        (Filter::VectorRange { .. }, b"EPSILON") | (_, b"WEIGHT") => {
-            parse_non_negative_number(input)?;
+        // A range search chooses its own effort.
+        (Filter::VectorRange { .. }, b"EPSILON") => _ = parse_non_negative_number(input)?,
+        (_, b"WEIGHT") => {
+            let is_valid = |number: &f64| (0.0..=MAX_WEIGHT).contains(number);
+            let description = format!("a weight from 0 to {MAX_WEIGHT}");
+            *weight = Some(parse_number(input, &description, is_valid)?);
         }
         _ => {
             return fail_unsupported(

@@ -12,24 +12,44 @@ const MAX_RANGE_COUNT: usize = 16;
 /// redisvl does not escape that, so here it is part of the tag.
 const IGNORED_PUNCTUATION: &[u8] = b"!#&'+,./<=>?^";
 
-/// Parses `{a | b c | "d" | $e}`.
+/// Parses `{a | b c | "d" | $e | f*}`.
 pub(super) fn parse_tag_list(input: &mut Input, attribute: &Bytes) -> ParseResult<Filter> {
     expect_symbol(input, "{")?;
-    let mut tags = vec![parse_tag(input)?];
-    while accept_symbol(input, "|") {
+    let (mut tags, mut alternatives) = (Vec::new(), Vec::new());
+    loop {
+        let is_open_at_start = input.input.trim_ascii_start().starts_with(b"*");
+        if is_open_at_start {
+            expect_symbol(input, "*")?;
+        }
+        let tag = parse_tag(input)?;
+        match accept_affix(input, is_open_at_start)? {
+            Some(affix) => alternatives.push(Filter::PartialTag {
+                attribute: attribute.clone(),
+                part: tag,
+                affix,
+            }),
+            None => tags.push(tag),
+        }
+        if !accept_symbol(input, "|") {
+            break;
+        }
         count_terms(input, 1)?;
-        tags.push(parse_tag(input)?);
     }
     expect_symbol(input, "}")?;
-    Ok(Filter::Tag {
+    let whole_tags = Filter::Tag {
         attribute: attribute.clone(),
         tags,
-    })
+    };
+    if alternatives.is_empty() {
+        return Ok(whole_tags);
+    }
+    alternatives.push(whole_tags);
+    Ok(Filter::Or(alternatives))
 }
 
 fn parse_tag(input: &mut Input) -> ParseResult<Bytes> {
     let start = input.input.trim_ascii_start();
-    let tag = match accept_quoted(input)? {
+    Ok(match accept_quoted(input)? {
         Some(tag) => unescape_bytes(tag),
         None if input.starts_with(b"w'") => return fail_unsupported(input, "wildcard matching"),
         None => {
@@ -55,11 +75,7 @@ fn parse_tag(input: &mut Input) -> ParseResult<Bytes> {
                 _ => pieces.concat().into(),
             }
         }
-    };
-    if input.starts_with(b"*") {
-        return fail_unsupported(input, "prefix, suffix and infix matching");
-    }
-    Ok(tag)
+    })
 }
 
 /// Parses a parameter, a number or a word, and removes its escapes.
@@ -84,7 +100,7 @@ fn parse_tag_word(input: &mut Input) -> ParseResult<Bytes> {
                 char::from(byte)
             ),
         ),
-        next_byte if word.is_empty() && next_byte != Some(&b'*') => fail_expecting(input, "a tag"),
+        _ if word.is_empty() => fail_expecting(input, "a tag"),
         _ => Ok(unescape_bytes(share_bytes(input, word))),
     }
 }

@@ -1,13 +1,13 @@
 //! Tokens, parameters, size limits and errors of the query language. Every token parser skips
 //! leading space.
 
-use super::Dialect;
+use super::{Dialect, QueryOptions};
 use crate::RequestLimits;
 use bytes::Bytes;
 use std::borrow::Cow;
 use std::str::FromStr;
 use vecgraft_model::{
-    is_escapable, is_space_character, is_unicode_separator, quote_bytes, remove_escapes,
+    Affix, is_escapable, is_space_character, is_unicode_separator, quote_bytes, remove_escapes,
 };
 use winnow::Parser;
 use winnow::combinator::{alt, opt, preceded, repeat};
@@ -17,6 +17,10 @@ use winnow::token::{literal, one_of, take_while};
 
 /// Attributes, options and the fields of a scope count as terms too.
 const MAX_TERM_COUNT: usize = 65_536;
+/// Each term with `*` is compared with the vocabulary of its fields.
+const MAX_AFFIX_COUNT: usize = 64;
+/// ASCII punctuation that is no operator, and so separates the words of a text term.
+const PLAIN_PUNCTUATION: &[u8] = b"!#&+/?^";
 /// Each use of a parameter, and each field of a phrase, costs as much work and memory as a copy.
 const MAX_EXPANDED_BYTES: usize = RequestLimits::AUTHENTICATED.max_request_bytes;
 
@@ -27,23 +31,25 @@ pub(super) type ParseResult<T> = Result<T, SyntaxError>;
 pub(super) struct Context<'a> {
     query: &'a Bytes,
     parameters: &'a [(Bytes, Bytes)],
-    pub dialect: Dialect,
+    pub options: QueryOptions,
     pub nesting_depth: usize,
     term_count: usize,
     expanded_bytes: usize,
     pub range_count: usize,
+    affix_count: usize,
 }
 
 impl<'a> Context<'a> {
-    pub fn new(query: &'a Bytes, parameters: &'a [(Bytes, Bytes)], dialect: Dialect) -> Self {
+    pub fn new(query: &'a Bytes, parameters: &'a [(Bytes, Bytes)], options: QueryOptions) -> Self {
         Self {
             query,
             parameters,
-            dialect,
+            options,
             nesting_depth: 0,
             term_count: 0,
             expanded_bytes: 0,
             range_count: 0,
+            affix_count: 0,
         }
     }
 }
@@ -87,7 +93,7 @@ pub(super) fn fail_unsupported<T>(remaining: &[u8], feature: &str) -> ParseResul
 
 /// Fails under `DIALECT 1`, which would give `construct` another meaning.
 pub(super) fn require_dialect_2(input: &Input, construct: &str) -> ParseResult<()> {
-    match input.state.dialect {
+    match input.state.options.dialect {
         Dialect::Version2 => Ok(()),
         Dialect::Version1 => Err(create_error(
             input,
@@ -181,8 +187,34 @@ pub(super) fn take_word<'a>(input: &mut Input<'a>) -> &'a [u8] {
     let mut length = 0;
     while let Some(part_length) = peek_word_part(&input[length..]) {
         length += part_length;
+        // `3.5` is one term, and so a phrase.
+        if let [b'0'..=b'9', b'.', b'0'..=b'9', ..] = input[length - 1..] {
+            length += 1;
+        }
     }
     input.next_slice(length)
+}
+
+/// Consumes the `*` that ends a term, if there is one. `is_open_at_start` tells whether one began it.
+pub(super) fn accept_affix(
+    input: &mut Input,
+    is_open_at_start: bool,
+) -> ParseResult<Option<Affix>> {
+    let affix = match (is_open_at_start, try_parse(input, b'*').is_some()) {
+        (false, false) => return Ok(None),
+        (false, true) => Affix::Prefix,
+        (true, false) => Affix::Suffix,
+        (true, true) => Affix::Infix,
+    };
+    if input.starts_with(b"*") || peek_word_part(input).is_some() {
+        return fail_unsupported(input, "'*' inside a term");
+    }
+    input.state.affix_count += 1;
+    if input.state.affix_count > MAX_AFFIX_COUNT {
+        let message = format!("the query has more than {MAX_AFFIX_COUNT} terms with '*'");
+        return Err(create_error(input, message));
+    }
+    Ok(Some(affix))
 }
 
 pub(super) fn skip_space(input: &mut Input) {
@@ -193,13 +225,14 @@ pub(super) fn skip_space(input: &mut Input) {
 }
 
 /// Skips space, and the punctuation that separates words as space does: a comma, a period that
-/// starts no number, an apostrophe that starts no quoted string, and all that is not ASCII. Returns
-/// the next byte.
+/// starts no number, an apostrophe that starts no quoted string, `PLAIN_PUNCTUATION`, and all that is
+/// not ASCII. Returns the next byte.
 pub(super) fn skip_separators(input: &mut Input) -> Option<u8> {
     loop {
         skip_space(input);
         input.input = match input.input {
             [b',', rest @ ..] => rest,
+            [byte, rest @ ..] if PLAIN_PUNCTUATION.contains(byte) => rest,
             // The hyphen of `U.S.-made` is no negation.
             [b'.', rest @ ..] if let Some(word) = strip_hyphen(rest) => word,
             [b'.', rest @ ..] if !rest.first().is_some_and(u8::is_ascii_digit) => rest,

@@ -4,8 +4,8 @@
 //! query       = alternation [ "=>" "[" "KNN" count "@"field "$"vector { option value } "]" [ attributes ] ]
 //! alternation = conjunction { "|" conjunction }
 //! conjunction = operand { operand }
-//! operand     = "-" operand | atom [ attributes ]
-//! atom        = "*" | "(" alternation ")" | "ismissing(@"field")" | word | '"' phrase '"'
+//! operand     = ( "-" | "~" ) operand | atom [ attributes ]
+//! atom        = "*" | "(" alternation ")" | "ismissing(@"field")" | [ "*" ] ( word | '"' phrase '"' ) [ "*" ]
 //!             | "@"field ":" ( "{" tags "}" | "[" bounds "]" | "[VECTOR_RANGE" radius "$"vector "]" | operand )
 //!             | "@"field ( "==" | "!=" | "<" | "<=" | ">" | ">=" ) number
 //! attributes  = "=>" "{" { "$"name ":" value ";" } "}"
@@ -24,16 +24,24 @@ mod tests;
 
 use bytes::Bytes;
 use lexer::{Context, Input, ParseResult, accept_symbol, fail_expecting, skip_space};
-use vecgraft_model::{CommandError, Filter, KnnClause};
+use vecgraft_model::{CommandError, Filter, KnnClause, WordOptions};
 
 /// Bytes of the query that an error message quotes.
 const ERROR_EXCERPT_BYTES: usize = 24;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) enum Dialect {
     Version1,
     /// The default. Dialects 3 and 4 have the same grammar.
+    #[default]
     Version2,
+}
+
+/// The options of a command that apply to its query.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct QueryOptions {
+    pub dialect: Dialect,
+    pub words: WordOptions,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -47,11 +55,11 @@ pub(crate) struct ParsedQuery {
 pub(crate) fn parse_query(
     query: &Bytes,
     parameters: &[(Bytes, Bytes)],
-    dialect: Dialect,
+    options: QueryOptions,
 ) -> Result<ParsedQuery, CommandError> {
     let mut input = Input {
         input: query,
-        state: Context::new(query, parameters, dialect),
+        state: Context::new(query, parameters, options),
     };
     parse_whole_query(&mut input).map_err(|error| {
         let offset = query.len() - error.remaining_byte_count;

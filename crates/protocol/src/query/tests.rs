@@ -2,6 +2,7 @@
 
 use super::*;
 use std::ops::Bound;
+use vecgraft_model::TextForm;
 
 fn parse_text(query: &str) -> Result<ParsedQuery, CommandError> {
     parse_in_dialect(query, Dialect::Version2)
@@ -19,7 +20,10 @@ fn parse_in_dialect(query: &str, dialect: Dialect) -> Result<ParsedQuery, Comman
     parse_query(
         &Bytes::copy_from_slice(query.as_bytes()),
         &parameters,
-        dialect,
+        QueryOptions {
+            dialect,
+            ..QueryOptions::default()
+        },
     )
 }
 
@@ -61,13 +65,30 @@ fn render_filter(filter: &Filter) -> String {
                 render_bound(upper)
             )
         }
-        Filter::Text { attribute, phrase } => {
-            format!(
-                "{}<{}>",
-                attribute.as_ref().map(render_text).unwrap_or_default(),
-                render_text(phrase)
-            )
+        Filter::Text {
+            attributes,
+            phrase,
+            form,
+        } => {
+            let attributes = Vec::from_iter(attributes.iter().map(render_text)).join("|");
+            match form {
+                TextForm::Partial(affix) => {
+                    format!("{attributes}{affix:?}<{}>", render_text(phrase))
+                }
+                _ => format!("{attributes}<{}>", render_text(phrase)),
+            }
         }
+        Filter::PartialTag {
+            attribute,
+            part,
+            affix,
+        } => format!(
+            "{}{{{affix:?} {}}}",
+            render_text(attribute),
+            render_text(part)
+        ),
+        Filter::Optional(operand) => format!("optional({})", render_filter(operand)),
+        Filter::Weighted(operand, weight) => format!("{weight}*{}", render_filter(operand)),
         Filter::Missing { attribute } => format!("missing({})", render_text(attribute)),
         Filter::VectorRange {
             attribute,
@@ -132,9 +153,24 @@ fn parse_filters() {
         ),
         ("@x:(a -b|c) d", "and(or(and(x<a> not(x<b>)) x<c>) <d>)"),
         ("@x:a b", "and(x<a> <b>)"),
-        ("@x|y:a", "or(x<a> y<a>)"),
+        ("@x|y:a", "x|y<a>"),
+        ("usb-c cable 3.5", "and(and(<usb> <c>) <cable> <3.5>)"),
+        (
+            "v1.2.3 3.5mm No.5 size 3.",
+            "and(<v1.2.3> <3.5mm> and(<No> <5>) <size> <3>)",
+        ),
+        ("1/2 b&w c++ #1 new!", "and(<1> <2> <b> <w> <c> <1> <new>)"),
+        (
+            "a* *b @x:*c* usb-c*",
+            "and(Prefix<a> Suffix<b> xInfix<c> and(<usb> Prefix<c>))",
+        ),
+        ("@t:{a* | b | *c d}", "or(t{Prefix a} t{Suffix c d} t{b})"),
+        (
+            "a ~b ~@x:(c|d)",
+            "and(<a> optional(<b>) optional(or(x<c> x<d>)))",
+        ),
         ("-a b | c", "or(and(not(<a>) <b>) <c>)"),
-        ("(a)=>{$weight: 2.0;}", "<a>"),
+        ("(a)=>{$weight: 2.0;}", "2*<a>"),
         (
             "@v:[vector_range 0.5 $q] | @t:{a}",
             "or(range(v blob 0.5 _) t{a})",
@@ -220,15 +256,10 @@ fn report_the_offset_and_cause_of_errors() {
         (r"@t:{a\b}", 5, "expected a backslash before"),
         ("-5", 0, "ambiguous"),
         ("covid -19", 6, "ambiguous"),
-        ("@x:3.5", 3, "ambiguous"),
-        ("v1.2", 2, "ambiguous"),
+        ("@x:.5", 3, "ambiguous"),
         ("-INF", 0, "ambiguous"),
         ("@t:{a", 5, "expected '}'"),
-        (
-            "@t:{ab*}",
-            6,
-            "prefix, suffix and infix matching is not supported",
-        ),
+        ("@t:{*}", 5, "expected a tag"),
         ("@t:{$absent}", 4, "No such parameter 'absent'"),
         ("@n:[5 1]", 3, "the minimum 5 is above the maximum 1"),
         ("@n:[1 nan]", 6, "expected a number, got 'nan'"),
@@ -237,9 +268,9 @@ fn report_the_offset_and_cause_of_errors() {
         ("@g:[WITHIN $q]", 3, "a GEOSHAPE filter is not supported"),
         ("@t:*", 3, "'*' on a field is not supported"),
         ("@t:(a | *)", 8, "'*' on a field is not supported"),
-        ("hel*", 3, "prefix matching is not supported"),
+        ("he*l", 3, "'*' inside a term is not supported"),
         ("a %b%", 2, "fuzzy matching is not supported"),
-        ("~a", 0, "the optional operator '~' is not supported"),
+        ("a=>{$weight:inf}", 12, "expected a weight from 0 to 10000"),
         ("\"a b", 4, "expected a closing quote"),
         (
             "(a b)=>{$slop: 1}",
@@ -355,7 +386,7 @@ fn limit_the_bytes_that_repeated_values_expand_to() {
     ] {
         let parse_items = |count| {
             let query = format!("{start}{}{end}", item.repeat(count));
-            parse_query(&query.into(), &parameters, Dialect::Version2).map(drop)
+            parse_query(&query.into(), &parameters, QueryOptions::default()).map(drop)
         };
         assert_eq!(parse_items(60), Ok(()), "item {item:?}");
         let message = parse_items(70).unwrap_err().to_string();

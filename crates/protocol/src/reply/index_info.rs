@@ -2,8 +2,8 @@
 
 use super::{RespVersion, build_map, build_text};
 use vecgraft_model::{
-    ElementType, FieldDefinition, FieldKind, IndexInfo, IndexOptions, Metric, Reply,
-    VectorAlgorithm, VectorFieldInfo, VectorOptions,
+    Analyzer, ElementType, FieldDefinition, FieldKind, IndexInfo, IndexOptions, Language, Metric,
+    Reply, VectorAlgorithm, VectorFieldInfo, VectorOptions,
 };
 
 /// What Redis reports for an HNSW field created without `M` or `EF_CONSTRUCTION`.
@@ -24,14 +24,22 @@ pub(super) fn build_reply(info: &IndexInfo, version: RespVersion) -> Reply {
     if prefixes.is_empty() {
         prefixes.push(build_text(""));
     }
-    let index_definition = build_map([
-        ("key_type", build_text("HASH")),
-        ("prefixes", Reply::Array(prefixes)),
-        (
-            "default_score",
-            build_text(options.default_score.unwrap_or(1.0)),
-        ),
-    ]);
+    // Redis omits the default language too.
+    let language = (options.analyzer.get_language()).filter(|&own| own != Language::default());
+    let default_score = build_text(options.default_score.unwrap_or(1.0));
+    let index_definition = build_map(
+        [
+            ("key_type", build_text("HASH")),
+            ("prefixes", Reply::Array(prefixes)),
+        ]
+        .into_iter()
+        .chain(language.map(|own| ("default_language", build_text(own.get_name()))))
+        .chain([("default_score", default_score)]),
+    );
+    let analyzer_version: u8 = match options.analyzer {
+        Analyzer::Version1 => 1,
+        Analyzer::Version2(_) => 2,
+    };
     let attributes = definition
         .fields
         .iter()
@@ -52,6 +60,7 @@ pub(super) fn build_reply(info: &IndexInfo, version: RespVersion) -> Reply {
             "hash_indexing_failures",
             build_count(info.indexing_failure_count),
         ),
+        ("analyzer_version", build_count(analyzer_version)),
         ("vector_fields", Reply::Array(vector_fields.collect())),
     ];
     let stop_words = options.stop_words.as_ref().map(|words| {

@@ -118,8 +118,9 @@ fn list_reads() -> Vec<ReadCommand> {
     ];
     for word in (0..WORD_COUNT).map(|number| to_bytes(format!("w{number}"))) {
         let text = Filter::Text {
-            attribute: None,
+            attributes: Vec::new(),
             phrase: word.clone(),
+            form: TextForm::Quoted,
         };
         let tag = Filter::Tag {
             attribute: "tag".into(),
@@ -244,8 +245,9 @@ fn estimate_the_matches_of_the_earlier_position_while_a_text_is_indexed() {
     let request = &SearchRequest {
         index_name: "i".into(),
         filter: Filter::Text {
-            attribute: None,
+            attributes: Vec::new(),
             phrase: "b".into(),
+            form: TextForm::Quoted,
         },
         knn: Some(KnnClause {
             attribute: "v".into(),

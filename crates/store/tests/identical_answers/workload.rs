@@ -148,8 +148,9 @@ pub fn generate_filter(
             tags: vec![generate_terms(random, 1, ""), generate_terms(random, 1, "")],
         },
         3 => Filter::Text {
-            attribute: None,
+            attributes: Vec::new(),
             phrase: generate_terms(random, 2, " "),
+            form: TextForm::Quoted,
         },
         4 => Filter::Missing {
             attribute: choose_name(random, &[vector_fields, &["tag", "number"]].concat()).into(),

@@ -74,7 +74,7 @@ impl Document {
             Filter::VectorRange { vector, radius, .. } => self
                 .compute_distance(vector)
                 .is_some_and(|distance| distance <= *radius),
-            Filter::Text { .. } => unreachable!("the schema has no TEXT field"),
+            _ => unreachable!("no request has the filter {filter:?}"),
         }
     }
 }

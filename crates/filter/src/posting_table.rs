@@ -1,0 +1,81 @@
+//! Maps terms to rows.
+//!
+//! Invariant: no entry has an empty posting list, so memory follows the live terms.
+
+use crate::postings::Postings;
+use crate::term_index::{Term, count_heap_bytes};
+use crate::term_table::TermTable;
+
+pub(crate) enum Insertion {
+    NewTerm,
+    NewRows,
+    /// The first row already had the term.
+    Repeat,
+}
+
+pub(crate) enum Removal {
+    Absent,
+    Row,
+    /// The row was the last of the term, which had this number.
+    Term(u32),
+}
+
+#[derive(Default)]
+pub(crate) struct PostingTable {
+    pub entries: TermTable,
+    /// The heap bytes of all terms and posting lists.
+    entry_bytes: usize,
+}
+
+impl PostingTable {
+    pub fn find_postings(&self, term: &Term) -> Option<&Postings> {
+        let number = self.entries.find_number(&term.bytes, term.hash)?;
+        Some(&self.entries.get_entry(number).postings)
+    }
+
+    /// `rows` must be ascending, distinct and not empty. Only the first may have the term already.
+    #[inline]
+    pub fn insert_rows(&mut self, term: &[u8], hash: u64, rows: &[u32]) -> Insertion {
+        let number = self.entries.find_number(term, hash).unwrap_or_else(|| {
+            self.entry_bytes += count_heap_bytes(term);
+            self.entries.insert_term(term, hash)
+        });
+        let postings = &mut self.entries.get_entry_mut(number).postings;
+        let old_count = postings.get_document_count();
+        self.entry_bytes -= postings.get_memory_bytes();
+        postings.insert_rows(rows);
+        self.entry_bytes += postings.get_memory_bytes();
+        match old_count {
+            0 => Insertion::NewTerm,
+            _ if postings.get_document_count() == old_count + rows.len() as u64 => {
+                Insertion::NewRows
+            }
+            _ => Insertion::Repeat,
+        }
+    }
+
+    #[inline]
+    pub fn remove_row(&mut self, term: &[u8], hash: u64, row: u32) -> Removal {
+        let Some(number) = self.entries.find_number(term, hash) else {
+            return Removal::Absent;
+        };
+        let postings = &mut self.entries.get_entry_mut(number).postings;
+        let old_bytes = postings.get_memory_bytes();
+        if !postings.remove_row(row) {
+            return Removal::Absent;
+        }
+        self.entry_bytes -= old_bytes;
+        if postings.get_document_count() > 0 {
+            self.entry_bytes += postings.get_memory_bytes();
+            return Removal::Row;
+        }
+        self.entry_bytes -= count_heap_bytes(term);
+        self.entries.remove_term(number, hash);
+        Removal::Term(number)
+    }
+
+    /// Returns an estimate, in constant time.
+    pub fn get_memory_bytes(&self) -> usize {
+        self.entries.get_memory_bytes() + self.entry_bytes
+    }
+}

@@ -1,0 +1,135 @@
+//! Compiles the words, phrases and affixes of a query.
+
+use crate::analyzer::{StopWords, compute_stem, find_stem_language};
+use crate::expansion::Pattern;
+use crate::predicate::{Compiler, Predicate};
+use crate::term_index::Term;
+use crate::tokenizer::split_words;
+use crate::word_order::MAX_WORD_COUNT;
+use bytes::Bytes;
+use smallvec::SmallVec;
+use vecgraft_model::{Affix, CommandError, FieldKind, Filter, TextForm, WordOptions};
+
+type FieldIndexes = SmallVec<[usize; 4]>;
+
+/// One of the sets of words that a word of a query matches.
+pub(crate) enum WordForm {
+    Written(Term),
+    /// In the fields that are stemmed.
+    Stem(Term),
+    Expanded(Pattern),
+}
+
+impl Compiler<'_> {
+    /// Returns `None` for a stop word.
+    pub fn compile_text(
+        &mut self,
+        attributes: &[Bytes],
+        phrase: &[u8],
+        form: TextForm,
+    ) -> Result<Option<Predicate>, CommandError> {
+        let field_indexes = self.find_text_fields(attributes)?;
+        let words = Vec::from_iter(split_words(phrase).map(|word| Term::new(&word)));
+        Ok(Some(match (form, &words[..]) {
+            (TextForm::Unquoted(options), [word]) => {
+                if !options.keeps_stop_words && self.get_stop_words().contains_word(&word.bytes) {
+                    return Ok(None);
+                }
+                let forms = self.list_word_forms(word, options);
+                self.compile_word(&field_indexes, &forms)
+            }
+            (TextForm::Partial(affix), [_, ..]) => {
+                let compile_word = |(index, word): (usize, &Term)| {
+                    let is_open_at_start = index == 0 && affix != Affix::Prefix;
+                    let is_open_at_end = index + 1 == words.len() && affix != Affix::Suffix;
+                    let expand_word =
+                        |affix| WordForm::Expanded(Pattern::Partial(affix, word.bytes.clone()));
+                    let form = match (is_open_at_start, is_open_at_end) {
+                        (false, false) => WordForm::Written(word.clone()),
+                        (false, true) => expand_word(Affix::Prefix),
+                        (true, false) => expand_word(Affix::Suffix),
+                        (true, true) => expand_word(Affix::Infix),
+                    };
+                    self.compile_word(&field_indexes, &[form])
+                };
+                Predicate::intersect_operands(words.iter().enumerate().map(compile_word))
+            }
+            _ => Predicate::unite_operands(
+                (field_indexes.iter()).map(|&field_index| compile_phrase(field_index, &words)),
+            ),
+        }))
+    }
+
+    fn get_stop_words(&mut self) -> &StopWords {
+        (self.stop_words).get_or_insert_with(|| StopWords::from_options(&self.definition.options))
+    }
+
+    fn find_text_fields(&self, attributes: &[Bytes]) -> Result<FieldIndexes, CommandError> {
+        if attributes.is_empty() {
+            let fields = &self.definition.fields;
+            return Ok((0..fields.len())
+                .filter(|&field_index| fields[field_index].kind == FieldKind::Text)
+                .collect());
+        }
+        (attributes.iter())
+            .map(|attribute| self.find_typed_field(attribute, "TEXT"))
+            .collect()
+    }
+
+    fn list_word_forms(&self, word: &Term, options: WordOptions) -> SmallVec<[WordForm; 3]> {
+        let mut forms = SmallVec::from_iter([WordForm::Written(word.clone())]);
+        if let Some(language) = self.definition.options.analyzer.get_language()
+            && !options.skips_stemming
+        {
+            let stem = compute_stem(options.language.unwrap_or(language), &word.bytes);
+            forms.push(WordForm::Expanded(Pattern::Inflections(stem[..].into())));
+            forms.extend((*stem != *word.bytes).then(|| WordForm::Stem(Term::new(&stem))));
+        }
+        forms
+    }
+
+    fn append_terms(&mut self, field_index: usize, form: &WordForm, terms: &mut Vec<Term>) {
+        let field = &self.definition.fields[field_index];
+        match form {
+            WordForm::Stem(_) | WordForm::Expanded(Pattern::Inflections(_))
+                if find_stem_language(&self.definition.options, field).is_none() => {}
+            WordForm::Written(term) | WordForm::Stem(term) => terms.push(term.clone()),
+            WordForm::Expanded(pattern) => {
+                terms.extend(self.expansions.list_terms(field_index, pattern.clone()));
+            }
+        }
+    }
+
+    fn compile_word(&mut self, field_indexes: &[usize], forms: &[WordForm]) -> Predicate {
+        Predicate::unite_operands(field_indexes.iter().map(|&field_index| {
+            let mut terms = Vec::new();
+            (forms.iter()).for_each(|form| self.append_terms(field_index, form, &mut terms));
+            let terms = terms.into_iter().collect();
+            Predicate::Terms { field_index, terms }
+        }))
+    }
+}
+
+/// Returns whether `filter` is a text term that has characters but no word.
+pub(crate) fn is_punctuation_term(filter: &Filter) -> bool {
+    match filter {
+        Filter::Text { phrase, .. } => !phrase.is_empty() && split_words(phrase).next().is_none(),
+        Filter::Or(operands) => !operands.is_empty() && operands.iter().all(is_punctuation_term),
+        Filter::Weighted(operand, _) => is_punctuation_term(operand),
+        _ => false,
+    }
+}
+
+fn compile_phrase(field_index: usize, words: &[Term]) -> Predicate {
+    let create_lookup = |words: &[Term]| Predicate::Terms {
+        field_index,
+        terms: words.iter().cloned().collect(),
+    };
+    if words.len() <= 1 {
+        return create_lookup(words);
+    }
+    let mut operands = Vec::from_iter(words.chunks(1).take(MAX_WORD_COUNT).map(create_lookup));
+    let words = words.to_vec();
+    operands.push(Predicate::Phrase { field_index, words });
+    Predicate::And(operands)
+}
