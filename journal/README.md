@@ -68,6 +68,7 @@ product as it is.
 - [Cells and sketches for sparse matches](cells.md)
 - [Convergence, links between clusters, and the recall promise measured as a whole](recall-convergence.md)
 - [Recall with placeholders, across data, metrics, shares and orders](placeholder-matrix.md)
+- [Aggregation: one row pipeline, fed from columns or from hits](aggregation.md)
 - [Filter rows: the same answer on every node](filter-rows.md)
 - [Query plans without cliffs](query-plans.md)
 - [Answering at one position: a publish lock and a ring of changes](publish-lock.md)

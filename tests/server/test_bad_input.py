@@ -109,7 +109,7 @@ def test_refuse_bad_indexes_and_unsupported_commands(primary: Node) -> None:
         (f"{CREATE_VECTOR} DIM 2 DISTANCE_METRIC L1", ["DISTANCE_METRIC", "'L1'"]),
         ("FT.CREATE i ON JSON SCHEMA a TAG", ["JSON", "not supported"]),
         ("FT.DROPINDEX absent", ["Unknown Index name"]),
-        ("FT.AGGREGATE products *", ["FT.AGGREGATE", "not supported"]),
+        ("FT.SUGADD names shoe 1", ["FT.SUGADD", "not supported"]),
         ("SET p:1 x", ["strings", "not supported"]),
         ("WATCH p:1", ["WATCH", "not supported"]),
         ("BACKUP ../outside", ["../outside"]),

@@ -24,6 +24,7 @@ mod posting_table;
 mod postings;
 mod predicate;
 mod reader;
+mod row_cache;
 mod row_check;
 mod rows;
 mod segment;
@@ -45,9 +46,10 @@ pub use estimate::CountEstimates;
 pub use expansion::Expansions;
 pub use field_reader::FieldReader;
 pub use index::FilterIndex;
-pub use numeric_index::{parse_numeric, parse_numeric_key};
+pub use numeric_index::{decode_numeric_key, parse_numeric, parse_numeric_key};
 pub use predicate::{CompiledFilter, RangeClause, find_field_index};
 pub use reader::IndexReader;
+pub use row_cache::RowCache;
 pub use rows::append_bitmap;
 pub use segment::{
     DocumentFields, SEGMENT_ROW_COUNT, Segment, VectorOnlyDocument, get_segment_index,

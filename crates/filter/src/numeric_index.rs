@@ -42,6 +42,12 @@ pub(crate) fn encode_key(number: f64) -> u64 {
     }
 }
 
+/// Inverts [`parse_numeric_key`].
+#[inline]
+pub fn decode_numeric_key(key: u64) -> f64 {
+    f64::from_bits(if key >> 63 == 1 { key ^ 1 << 63 } else { !key })
+}
+
 /// Returns the keys of the numbers between two bounds. The range never contains `ABSENT_KEY`.
 pub(crate) fn encode_key_range(lower: Bound<f64>, upper: Bound<f64>) -> RangeInclusive<u64> {
     let first_key = match lower {

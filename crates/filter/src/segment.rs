@@ -8,10 +8,11 @@
 //! of its current claimants, but may lack some. Every other row is exact.
 
 use crate::numeric_index::NumericIndex;
+use crate::row_cache::RowCacheReference;
 use crate::sort_bounds::BlockBounds;
 use crate::term_index::TermIndex;
 use crate::tokenizer::{split_tags, visit_words};
-use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use roaring::RoaringBitmap;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU16, AtomicU64};
@@ -23,7 +24,11 @@ pub const SEGMENT_ROW_COUNT: u32 = 1 << 18;
 /// A loop over documents prefetches this many ahead, which covers the latency of memory.
 pub(crate) const PREFETCH_DISTANCE: usize = 8;
 /// The memory of one field of an empty segment.
-pub(crate) const FIELD_BYTES: usize = size_of::<(RwLock<FieldIndex>, OnceLock<SharedColumn>)>();
+pub(crate) const FIELD_BYTES: usize = size_of::<(
+    RwLock<FieldIndex>,
+    OnceLock<SharedColumn>,
+    Mutex<RowCacheReference>,
+)>();
 
 #[inline]
 pub fn get_segment_index(row: u32) -> usize {
@@ -150,6 +155,8 @@ pub struct Segment {
     pub(crate) fields: Box<[RwLock<FieldIndex>]>,
     /// Parallel to `fields`.
     pub(crate) columns: Box<[OnceLock<SharedColumn>]>,
+    /// Parallel to `fields`.
+    pub(crate) row_caches: Box<[Mutex<RowCacheReference>]>,
     /// The rows for which the bulk load had several documents, and indexed one.
     pub(crate) contested_rows: Vec<u32>,
 }
@@ -161,6 +168,7 @@ impl Segment {
         Self {
             first_row: segment_index as u32 * SEGMENT_ROW_COUNT,
             columns: fields.iter().map(share_column).collect(),
+            row_caches: fields.iter().map(|_| Mutex::default()).collect(),
             fields: fields.into_iter().map(RwLock::new).collect(),
             contested_rows: Vec::new(),
         }

@@ -103,6 +103,11 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
             };
         };
         let identifier = &definition.identifier;
+        let reference = self.segment.row_caches[self.field_index].lock().clone();
+        if let Some(cache) = reference.and_then(|reference| reference.upgrade()) {
+            let changes = self.list_changes(|document| Some(document.get_value(identifier)));
+            cache.invalidate_rows(&Vec::from_iter(changes.map(|(row, ..)| row)));
+        }
         match definition.kind {
             FieldKind::Tag { .. } | FieldKind::Text => self.update_terms(definition),
             FieldKind::Numeric => {

@@ -1,6 +1,6 @@
 //! Commands that read or change the keyspace and its indexes.
 
-use crate::{IndexDefinition, SearchRequest};
+use crate::{AggregateRequest, IndexDefinition, SearchRequest};
 use bytes::Bytes;
 
 /// Executed by any serving node, at one position.
@@ -55,11 +55,35 @@ pub enum ReadCommand {
     },
     DatabaseSize,
     Search(Box<SearchRequest>),
+    Aggregate(Box<AggregateRequest>),
+    TagValues {
+        index_name: Bytes,
+        attribute: Bytes,
+    },
     IndexInfo {
         index_name: Bytes,
     },
     ListIndexes,
     Digest,
+}
+
+impl ReadCommand {
+    /// Returns the search that the command runs. Such a command has a deadline, and can be forwarded.
+    #[inline]
+    pub fn get_search(&self) -> Option<&SearchRequest> {
+        match self {
+            Self::Search(request) => Some(request),
+            Self::Aggregate(request) => Some(&request.search),
+            _ => None,
+        }
+    }
+
+    pub fn get_cursor_options(&self) -> Option<crate::CursorOptions> {
+        match self {
+            Self::Aggregate(request) => request.cursor,
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]

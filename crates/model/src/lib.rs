@@ -3,6 +3,7 @@
 //! `protocol` parses bytes into these types, `store` executes them, and `cluster` moves them
 //! between threads and nodes.
 
+mod aggregation;
 mod command;
 mod error;
 mod glob;
@@ -13,7 +14,9 @@ mod query;
 mod reply;
 mod schema;
 mod text;
+mod value;
 
+pub use aggregation::*;
 pub use command::*;
 pub use error::*;
 pub use glob::*;
@@ -24,3 +27,4 @@ pub use query::*;
 pub use reply::*;
 pub use schema::*;
 pub use text::*;
+pub use value::*;

@@ -186,6 +186,21 @@ pub struct SearchRequest {
     pub timeout: Option<Duration>,
 }
 
+impl Default for SearchRequest {
+    fn default() -> Self {
+        Self {
+            index_name: Bytes::new(),
+            filter: Filter::All,
+            knn: None,
+            projection: Projection::AllFields,
+            timeout: None,
+            sort_order: None,
+            offset: 0,
+            limit: 10,
+        }
+    }
+}
+
 impl SearchRequest {
     pub fn has_vector_clause(&self) -> bool {
         self.knn.is_some() || self.filter.has_vector_range()

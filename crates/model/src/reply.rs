@@ -1,6 +1,6 @@
 //! Command results, independent of the RESP version.
 
-use crate::{CommandError, IndexDefinition, Position, SearchResponse};
+use crate::{AggregateResponse, CommandError, IndexDefinition, Position, SearchResponse};
 use bytes::Bytes;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -13,6 +13,7 @@ pub enum Reply {
     Map(Vec<(Reply, Reply)>),
     Error(CommandError),
     Search(Box<SearchResponse>),
+    Aggregate(Box<AggregateResponse>),
     IndexInfo(Box<IndexInfo>),
     /// A reply that another node has encoded in the connection's RESP version. It is never an error.
     Encoded(Bytes),
@@ -34,6 +35,7 @@ impl Reply {
                 Self::Search(response) => response
                     .get_memory_bytes()
                     .max(response.get_max_encoded_bytes()),
+                Self::Aggregate(response) => response.get_max_encoded_bytes(),
                 Self::IndexInfo(info) => info.count_bytes(),
             }
     }

@@ -6,9 +6,10 @@
 //! 2. `range`, `nearest` and `selection` propose hits while writes go on. A proposal is right about
 //!    every document that has not changed since the position, and may be wrong about the others.
 //!    On the shared graph, vector clauses propose the same nodes as on an idle node at the position.
-//! 3. `resolve` decides on those others from the undo log, and writes the response. If too few
-//!    proposed hits are left, the search proposes more.
+//! 3. `resolve` decides on those others from the undo log, and a `Collector` makes the answer.
+//!    If too few proposed hits are left, the search proposes more.
 
+mod aggregation;
 mod changed_rows;
 mod exact;
 mod expansion;
@@ -30,16 +31,18 @@ mod unsorted;
 mod view;
 mod work_totals;
 
+pub use aggregation::remove_idle_value_caches;
 pub use pinned_read::{ExecuteReads, PinnedSource};
 pub use work_totals::{WorkTotal, list_work_totals};
 
 use plan::{SearchPlan, VectorClause};
 use range::RangeMatches;
+use resolve::Proposal;
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_distance::ExactQuery;
 use vecgraft_graph::{Graph, Neighbor, PinnedGraph, SearchScratch};
-use vecgraft_model::{NodeId, SearchRequest, SearchResponse};
+use vecgraft_model::{NodeId, Position, SearchRequest};
 use vecgraft_state::Store;
 use vecgraft_state::catalog::{Catalog, IndexEntry};
 use vecgraft_state::effort::EffortLevels;
@@ -128,11 +131,22 @@ impl Attempt {
     }
 }
 
+/// Turns the matches of a search into its answer: their count and top hits, or their groups.
+trait Collector {
+    /// `proposal` is exact at the pinned position. After a restart the collector must be as it was.
+    fn collect_matches(
+        &mut self,
+        search: &mut Search,
+        proposal: Proposal,
+    ) -> Result<(), Interruption>;
+}
+
 /// One attempt at one request.
 struct Search<'a> {
     store: &'a Store,
     request: &'a SearchRequest,
     plan: &'a SearchPlan,
+    position: Position,
     /// The catalog at the pinned position, and the request's index in it.
     catalog: &'a Catalog,
     index: &'a IndexEntry,
@@ -151,9 +165,8 @@ fn search_at_pin(
     pinned_indexes: &[PinnedIndex],
     request: &SearchRequest,
     context: &mut SearchContext,
-    response: &mut SearchResponse,
+    collector: &mut impl Collector,
 ) -> Result<(), ReadError> {
-    response.position = pin.position;
     let (catalog, undo) = (&*pin.catalog, &mut pin.undo);
     let index = &catalog.indexes[catalog.find_index_number(&request.index_name)?];
     let pinned_index = (pinned_indexes.iter())
@@ -166,6 +179,7 @@ fn search_at_pin(
             store,
             request,
             plan: &plan,
+            position: pin.position,
             catalog,
             index,
             undo,
@@ -174,7 +188,7 @@ fn search_at_pin(
             context,
             ranges: Vec::new(),
         };
-        let result = search.run_attempt(response);
+        let result = search.run_attempt(collector);
         context.release_large_buffers();
         let work = context.graph_scratch.take_work();
         if !context.is_internal {
@@ -212,18 +226,19 @@ impl<'a> Search<'a> {
         Some((pinned.get_graph().clone(), live_count))
     }
 
-    fn run_attempt(&mut self, response: &mut SearchResponse) -> Result<(), Interruption> {
+    fn run_attempt(&mut self, collector: &mut impl Collector) -> Result<(), Interruption> {
         self.context.changed_ids.clear();
         if !self.plan.clauses.is_empty() && self.pinned_index.is_none() {
             (self.context.changed_ids).extend(self.undo.list_unlinked_ids());
         }
         let layout = self.plan.layout;
         self.compute_ranges(layout)?;
-        let proposal = match &self.request.knn {
+        let mut proposal = match &self.request.knn {
             Some(knn) => self.propose_nearest(knn)?,
             None => self.propose_selection()?,
         };
-        self.resolve_proposal(layout, proposal, response)
+        self.resolve_proposal(layout, &mut proposal)?;
+        collector.collect_matches(self, proposal)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Executes a read-only transaction at one pinned position, while records are applied.
 
+use crate::aggregation::{aggregate_at_pin, list_tags_at_pin};
 use crate::{SearchContext, search_at_pin};
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -75,6 +76,7 @@ impl ExecuteReads for Store {
     fn is_expensive(&self, command: &ReadCommand) -> bool {
         match command {
             ReadCommand::Keys { .. } | ReadCommand::Digest => true,
+            ReadCommand::Aggregate(_) | ReadCommand::TagValues { .. } => true,
             ReadCommand::Scan { count, .. } => *count > MAX_CHEAP_KEY_COUNT,
             ReadCommand::Exists { keys } => keys.len() > MAX_CHEAP_KEY_COUNT,
             ReadCommand::Search(request) => self.is_expensive_search(request),
@@ -121,13 +123,10 @@ impl<'a> PinnedSource<'a> {
             .collect();
         index_names.sort_unstable();
         index_names.dedup();
-        let mut searched_names =
-            Vec::from_iter(commands.iter().filter_map(|command| match command {
-                ReadCommand::Search(request) if request.has_vector_clause() => {
-                    Some(&request.index_name)
-                }
-                _ => None,
-            }));
+        let searches = commands.iter().filter_map(ReadCommand::get_search);
+        let mut searched_names = Vec::from_iter(
+            searches.filter_map(|search| search.has_vector_clause().then_some(&search.index_name)),
+        );
         searched_names.sort_unstable();
         searched_names.dedup();
         // Links match the position only between two records.
@@ -182,6 +181,21 @@ impl<'a> PinnedSource<'a> {
                 ReadCommand::Search(request) => {
                     self.search(request, context.get_or_insert_default(), &mut reader)
                 }
+                ReadCommand::Aggregate(request) => {
+                    self.aggregate_matches(request, context.get_or_insert_default(), &mut reader)
+                }
+                ReadCommand::TagValues {
+                    index_name,
+                    attribute,
+                } => {
+                    let context = context.get_or_insert_default();
+                    list_tags_at_pin(self.store, &mut self.pin, index_name, attribute, context)
+                        .and_then(|reply| {
+                            Ok(reader
+                                .count_reply_bytes(reply.count_bytes())
+                                .map(|()| reply)?)
+                        })
+                }
                 ReadCommand::Digest => Ok(Reply::Bulk(self.digest.clone())),
                 _ => reader.try_read(&mut self, command),
             };
@@ -224,9 +238,25 @@ impl<'a> PinnedSource<'a> {
         reader.count_reply_bytes(0)?;
         let mut response = Box::<SearchResponse>::default();
         let (pin, indexes) = (&mut self.pin, &self.pinned_indexes);
-        search_at_pin(self.store, pin, indexes, request, context, &mut response)?;
+        search_at_pin(self.store, pin, indexes, request, context, &mut *response)?;
         reader.count_reply_bytes(response.get_memory_bytes())?;
         Ok(Reply::Search(response))
+    }
+
+    fn aggregate_matches(
+        &mut self,
+        request: &AggregateRequest,
+        context: &mut SearchContext,
+        reader: &mut Reader,
+    ) -> Result<Reply, ReadError> {
+        reader.count_reply_bytes(0)?;
+        let (pin, indexes) = (&mut self.pin, &self.pinned_indexes);
+        let response = aggregate_at_pin(self.store, pin, indexes, request, context)?;
+        reader.count_reply_bytes(response.get_memory_bytes())?;
+        Ok(match request.cursor {
+            Some(_) => Reply::Encoded(response.encode_for_cursor()),
+            None => Reply::Aggregate(Box::new(response)),
+        })
     }
 
     fn find_document<'s>(&'s mut self, state: &'s State, key: &[u8]) -> Option<Document<'s>> {

@@ -9,7 +9,7 @@ use crate::changed_rows::is_member;
 use crate::order::compute_sort_key;
 use crate::selection::Selection;
 use crate::view::RowLayout;
-use crate::{Hit, Interruption, Search};
+use crate::{Collector, Hit, Interruption, Search};
 use roaring::RoaringBitmap;
 use std::ops::Range;
 use vecgraft_model::SearchResponse;
@@ -25,20 +25,32 @@ pub(crate) enum Proposal {
     Selection(Box<Selection>),
 }
 
+/// Collects the count and one page of hits.
+impl Collector for SearchResponse {
+    fn collect_matches(
+        &mut self,
+        search: &mut Search,
+        proposal: Proposal,
+    ) -> Result<(), Interruption> {
+        self.position = search.position;
+        let page = search.order_hits(search.plan.layout, proposal, self)?;
+        Ok(search.write_hits(page, self)?)
+    }
+}
+
 impl Search<'_> {
     /// `context.changed_ids` holds the documents that the graphs lacked when the attempt began.
     pub(crate) fn resolve_proposal(
         &mut self,
         layout: RowLayout,
-        mut proposal: Proposal,
-        response: &mut SearchResponse,
+        proposal: &mut Proposal,
     ) -> Result<(), Interruption> {
         drop(self.undo.lock_state(self.store)?);
-        if let Proposal::Selection(selection) = &mut proposal {
+        if let Proposal::Selection(selection) = proposal {
             selection.remove_changed_rows(self.undo, self.catalog);
         }
         let changed_ids = &mut self.context.changed_ids;
-        match (&proposal, self.pinned_index.and(self.plan.clauses.last())) {
+        match (&*proposal, self.pinned_index.and(self.plan.clauses.last())) {
             _ if !self.undo.has_changes() => {}
             // The other changed documents were not proposed, so they are no hits.
             (Proposal::Nearest { .. }, Some(clause)) => {
@@ -59,15 +71,14 @@ impl Search<'_> {
             changed_ids.sort_unstable();
             changed_ids.dedup();
             self.measure_changes()?;
-            self.decide_changes(layout, &mut proposal)?;
+            self.decide_changes(layout, proposal)?;
         }
         // A node with a damaged vector file answers no vector search until it has been repaired.
         let mut tables = self.plan.clauses.iter().map(|clause| &clause.table);
         if let Some(damage) = tables.find_map(|table| table.vectors.get_damage()) {
             return Err(damage.into());
         }
-        let page = self.order_hits(layout, proposal, response)?;
-        Ok(self.write_hits(page, response)?)
+        Ok(())
     }
 
     /// Fills `context.changed_distances`.

@@ -89,7 +89,7 @@ pub(crate) struct Selection {
     pub matches: Matches,
     /// `None` if the page is empty or unsorted.
     pub shortlist: Option<Shortlist>,
-    changes: RowChanges,
+    pub changes: RowChanges,
 }
 
 impl Selection {

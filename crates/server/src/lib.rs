@@ -10,6 +10,7 @@ mod backend;
 mod balancer;
 mod clients;
 mod connection;
+mod cursors;
 mod event_loop;
 mod forwarding;
 mod http;

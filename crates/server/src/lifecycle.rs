@@ -190,6 +190,7 @@ where
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(balancer::balance_connections(server.clone()));
     tokio::spawn(measure_load(server.clone()));
+    tokio::spawn(crate::cursors::expire_aggregation_state());
     if let Some(http_listener) = http_listener {
         tracing::info!(address = %http_listener.local_addr()?, "listening for HTTP");
         tokio::spawn(http::serve_http(server.clone(), http_listener));

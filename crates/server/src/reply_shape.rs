@@ -1,6 +1,7 @@
 //! Maps the result of a request to its reply.
 
-use vecgraft_model::{CommandError, Reply, SearchResponse, TransactionResult};
+use crate::cursors::open_cursor;
+use vecgraft_model::{CommandError, CursorOptions, Reply, SearchResponse, TransactionResult};
 use vecgraft_protocol::ReplyWriter;
 
 /// Exceeds the reply to every write command.
@@ -19,6 +20,11 @@ pub enum ReplyShape {
     Single {
         reports_position: bool,
     },
+    /// The reply has all rows of an aggregation, of which the client gets the first page.
+    Cursor {
+        reports_position: bool,
+        options: CursorOptions,
+    },
     Exec {
         reports_position: bool,
         slots: Vec<ReplySlot>,
@@ -36,13 +42,18 @@ impl ReplyShape {
         reports_position: false,
     };
 
+    pub fn is_single(&self) -> bool {
+        !matches!(self, Self::Exec { .. })
+    }
+
     /// Returns the error that would be the whole reply.
     pub fn find_bare_error<'a>(
         &self,
         result: &'a Result<TransactionResult, CommandError>,
     ) -> Option<&'a CommandError> {
         match (self, result.as_ref().map(|result| &result.replies[..])) {
-            (_, Err(error)) | (Self::Single { .. }, Ok([Reply::Error(error)])) => Some(error),
+            (_, Err(error))
+            | (Self::Single { .. } | Self::Cursor { .. }, Ok([Reply::Error(error)])) => Some(error),
             _ => None,
         }
     }
@@ -71,12 +82,18 @@ impl ReplyShape {
             Err(error) => return writer.write_error(error.prevent_resend()),
         };
         // Inside the reply to `EXEC`, redis-py would return such an error as a value.
-        let may_resend = may_resend && matches!(self, Self::Single { .. });
+        let may_resend = may_resend && self.is_single();
         let mut replies = replies.into_iter();
         let mut write_next_reply = |writer: &mut ReplyWriter, reports_position: bool| {
             let reply = replies
                 .next()
                 .expect("a result has one reply for each command");
+            let reply = match (self, reply) {
+                (Self::Cursor { options, .. }, Reply::Encoded(rows)) => {
+                    open_cursor(&rows, *options).unwrap_or_else(Reply::Error)
+                }
+                (_, reply) => reply,
+            };
             match reply {
                 Reply::Error(error) if may_resend => writer.write_error(error),
                 Reply::Error(error) => writer.write_error(error.prevent_resend()),
@@ -89,7 +106,10 @@ impl ReplyShape {
             }
         };
         match self {
-            Self::Single { reports_position } => write_next_reply(writer, *reports_position),
+            Self::Single { reports_position }
+            | Self::Cursor {
+                reports_position, ..
+            } => write_next_reply(writer, *reports_position),
             Self::Exec {
                 reports_position,
                 slots,

@@ -270,9 +270,12 @@ impl Reader {
                 let indexes = source.get_catalog().indexes.iter();
                 collect_array(indexes.map(|index| self.copy_bytes(&index.definition.name)))?
             }
-            ReadCommand::Search(_) | ReadCommand::Digest => {
+            ReadCommand::Search(_)
+            | ReadCommand::Aggregate(_)
+            | ReadCommand::TagValues { .. }
+            | ReadCommand::Digest => {
                 return Err(ReadError::Failure(CommandError::Invalid(
-                    "FT.SEARCH and DEBUG DIGEST are not supported in a transaction that also writes".to_owned(),
+                    "searches, aggregations and DEBUG DIGEST are not supported in a transaction that also writes".to_owned(),
                 )));
             }
         })

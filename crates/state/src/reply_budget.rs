@@ -14,6 +14,8 @@ const CONTENDED_BUDGET_DIVISOR: usize = 8;
 
 static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
+/// What outlives its read. It counts toward `LIMIT_BYTES`, and is resident.
+static RETAINED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static EXPECTED_INPUT_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// Returns whether `byte_count` more fit the process, beside what has been charged and may not be
@@ -53,6 +55,49 @@ pub fn set_reply_budget(byte_count: usize) {
     LIMIT_BYTES.store(byte_count, Relaxed);
 }
 
+fn get_unretained_bytes() -> usize {
+    (LIMIT_BYTES.load(Relaxed)).saturating_sub(RETAINED_BYTES.load(Relaxed))
+}
+
+/// The share of a cursor or a cache, until it is dropped. All of them get at most half of the budget.
+#[derive(Debug, Default)]
+pub struct RetainedCharge(usize);
+
+impl RetainedCharge {
+    pub fn add_bytes(&mut self, byte_count: usize) -> Result<(), CommandError> {
+        let limit_bytes = LIMIT_BYTES.load(Relaxed);
+        match self.try_add_bytes(byte_count, limit_bytes / 2) {
+            true => Ok(()),
+            false => Err(CommandError::OutOfMemory(format!(
+                "a cursor of {byte_count} bytes and the open ones exceed half of --max-client-memory {limit_bytes}"
+            ))),
+        }
+    }
+
+    /// A cache grows only while a quarter of the budget is left for cursors.
+    pub fn try_add_cache_bytes(&mut self, byte_count: usize) -> bool {
+        byte_count == 0 || self.try_add_bytes(byte_count, LIMIT_BYTES.load(Relaxed) / 4)
+    }
+
+    fn try_add_bytes(&mut self, byte_count: usize, max_bytes: usize) -> bool {
+        let fits_process = self.0 / STEP_BYTES == (self.0 + byte_count) / STEP_BYTES && self.0 > 0
+            || has_process_capacity(byte_count);
+        let add_charge = |old_bytes| Some(old_bytes + byte_count).filter(|&sum| sum <= max_bytes);
+        let is_added = fits_process
+            && RETAINED_BYTES
+                .fetch_update(Relaxed, Relaxed, add_charge)
+                .is_ok();
+        self.0 += usize::from(is_added) * byte_count;
+        is_added
+    }
+}
+
+impl Drop for RetainedCharge {
+    fn drop(&mut self) {
+        RETAINED_BYTES.fetch_sub(self.0, Relaxed);
+    }
+}
+
 /// The share of one reply, until it is dropped.
 #[derive(Debug, Default)]
 pub struct ReplyCharge {
@@ -69,7 +114,7 @@ impl ReplyCharge {
 
     /// Makes room for `byte_count` bytes and one copy of them, or takes the whole budget.
     pub fn grow_for_copy(&mut self, byte_count: usize) -> Result<(), CommandError> {
-        self.grow_to((2 * byte_count).min(LIMIT_BYTES.load(Relaxed)))
+        self.grow_to((2 * byte_count).min(get_unretained_bytes()))
     }
 
     /// Fails, and charges nothing more, if the budget has no room for a reply of `byte_count` bytes.
@@ -80,8 +125,9 @@ impl ReplyCharge {
             return Ok(());
         }
         let limit_bytes = LIMIT_BYTES.load(Relaxed);
-        let add_charge =
-            |used_bytes| Some(used_bytes + added_bytes).filter(|sum| *sum <= limit_bytes);
+        let add_charge = |used_bytes| {
+            Some(used_bytes + added_bytes).filter(|sum| *sum <= get_unretained_bytes())
+        };
         USED_BYTES.fetch_update(Relaxed, Relaxed, add_charge).map_err(|_| {
             CommandError::OutOfMemory(format!(
                 "a read that needs at least {byte_count} bytes and the others in progress exceed --max-client-memory {limit_bytes}"

@@ -6,7 +6,9 @@ mod tests;
 
 pub use vecgraft_calibration::*;
 pub use vecgraft_planner::*;
-pub use vecgraft_search::{ExecuteReads, SearchContext, list_work_totals};
+pub use vecgraft_search::{
+    ExecuteReads, SearchContext, list_work_totals, remove_idle_value_caches,
+};
 pub use vecgraft_snapshot::*;
 pub use vecgraft_state::cancellation::{
     CancellationGuard, ReadScheduler, is_cancelled, run_scheduled,
@@ -17,7 +19,8 @@ pub use vecgraft_state::query_sampler::QuerySample;
 pub use vecgraft_state::read::get_unix_ms;
 pub use vecgraft_state::record::{MAX_PATCHED_DOCUMENT_BYTES, Record, compute_record_hash};
 pub use vecgraft_state::reply_budget::{
-    ExpectedInput, ReplyCharge, has_process_capacity, is_reply_budget_contended, set_reply_budget,
+    ExpectedInput, ReplyCharge, RetainedCharge, has_process_capacity, is_reply_budget_contended,
+    set_reply_budget,
 };
 pub use vecgraft_state::{
     ApplyError, ApplyOutcome, CreateError, Damage, MemoryDamage, Rebuild, Store, StoreOptions,

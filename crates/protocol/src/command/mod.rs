@@ -2,9 +2,11 @@
 //!
 //! Invariant: an option is either obeyed, cannot change a result, or is refused by name.
 
+mod aggregate;
 mod arguments;
 mod create_index;
 mod data;
+mod expression;
 mod node;
 mod search;
 mod session;

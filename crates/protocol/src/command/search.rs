@@ -6,8 +6,7 @@ use crate::query::{Dialect, QueryOptions, parse_query};
 use bytes::Bytes;
 use std::time::Duration;
 use vecgraft_model::{
-    CommandError, Filter, POSITION_FIELD, Projection, ReturnField, SearchRequest, SortOrder,
-    quote_bytes,
+    CommandError, POSITION_FIELD, Projection, ReturnField, SearchRequest, SortOrder, quote_bytes,
 };
 
 /// Limit on the count of `KNN`, and on the offset plus the count of `LIMIT`.
@@ -27,14 +26,20 @@ impl SearchParser {
         &mut self,
         arguments: &mut Arguments,
     ) -> Result<Box<SearchRequest>, CommandError> {
-        let mut request = self
-            .spare_request
-            .take()
-            .unwrap_or_else(|| Box::new(create_default_request()));
+        self.parse_request(arguments, |_, _| Ok(false))
+    }
+
+    /// `parse_own_option` gets each option first, and returns whether it has taken its arguments.
+    pub fn parse_request(
+        &mut self,
+        arguments: &mut Arguments,
+        parse_own_option: impl FnMut(&str, &mut Arguments) -> Result<bool, CommandError>,
+    ) -> Result<Box<SearchRequest>, CommandError> {
+        let mut request = self.spare_request.take().unwrap_or_default();
         request.index_name = arguments.take_bytes("index")?;
         let query = arguments.take_borrowed("query")?;
         let parsed_query = self
-            .parse_options(arguments, &mut request)
+            .parse_options(arguments, &mut request, parse_own_option)
             .and_then(|options| parse_query(query, &self.parameters, options));
         self.parameters.clear();
         let parsed_query = parsed_query?;
@@ -48,7 +53,7 @@ impl SearchParser {
     }
 
     pub fn recycle_request(&mut self, mut request: Box<SearchRequest>) {
-        let used_request = std::mem::replace(&mut *request, create_default_request());
+        let used_request = std::mem::take(&mut *request);
         if let Projection::Fields(mut fields) = used_request.projection {
             fields.clear();
             self.spare_fields = fields;
@@ -60,11 +65,13 @@ impl SearchParser {
         &mut self,
         arguments: &mut Arguments,
         request: &mut SearchRequest,
+        mut parse_own_option: impl FnMut(&str, &mut Arguments) -> Result<bool, CommandError>,
     ) -> Result<QueryOptions, CommandError> {
         let (mut omits_content, mut options) = (false, QueryOptions::default());
         while !arguments.is_empty() {
             let option = arguments.take_keyword("option")?;
             match &*option {
+                name if parse_own_option(name, arguments)? => {}
                 "PARAMS" => self.parse_parameters(arguments)?,
                 "RETURN" => request.projection = self.parse_projection(arguments)?,
                 "NOCONTENT" => omits_content = true,
@@ -146,19 +153,6 @@ impl SearchParser {
     }
 }
 
-fn create_default_request() -> SearchRequest {
-    SearchRequest {
-        index_name: Bytes::new(),
-        filter: Filter::All,
-        knn: None,
-        projection: Projection::AllFields,
-        timeout: None,
-        sort_order: None,
-        offset: 0,
-        limit: 10,
-    }
-}
-
 fn parse_sort_order(arguments: &mut Arguments) -> Result<SortOrder, CommandError> {
     let attribute = strip_sigil(arguments.take_borrowed("SORTBY field")?);
     let is_descending = !arguments.skip_keyword("ASC") && arguments.skip_keyword("DESC");
@@ -169,6 +163,6 @@ fn parse_sort_order(arguments: &mut Arguments) -> Result<SortOrder, CommandError
 }
 
 /// Removes the optional `@` before a field name.
-fn strip_sigil(name: &Bytes) -> Bytes {
+pub(super) fn strip_sigil(name: &Bytes) -> Bytes {
     name.slice(usize::from(name.starts_with(b"@"))..)
 }

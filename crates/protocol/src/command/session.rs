@@ -30,6 +30,11 @@ pub enum SessionCommand {
     SetLibraryName(String),
     SetLibraryVersion(String),
     GetClientInfo,
+    ReadCursor {
+        cursor_id: u64,
+        page_row_count: Option<usize>,
+    },
+    DeleteCursor(u64),
     Subscribe {
         names: Vec<Bytes>,
         is_pattern: bool,

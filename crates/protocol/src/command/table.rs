@@ -2,7 +2,7 @@
 
 use super::arguments::{Arguments, create_unsupported_error, create_value_error};
 use super::unsupported::create_unknown_command_error;
-use super::{Command, NodeCommand, SentinelQuery, SessionCommand, data, node, session};
+use super::{Command, NodeCommand, SentinelQuery, SessionCommand, aggregate, data, node, session};
 use hashbrown::HashMap;
 use std::sync::LazyLock;
 use vecgraft_model::{CommandError, ExpiryTime, ReadCommand, WriteCommand};
@@ -54,6 +54,8 @@ static COMMANDS: &[CommandSpec] = {
     use {CommandSpec as Spec, Keys::*, Kind::*, Role::*};
     &[
         Spec("FT.SEARCH",      ReadOnly,  Keyspace,      Search),
+        Spec("FT.AGGREGATE",   ReadOnly,  Keyspace,      Read(aggregate::parse_aggregation)),
+        Spec("FT.TAGVALS",     ReadOnly,  Keyspace,      Read(aggregate::parse_tag_values)),
         Spec("FT.INFO",        ReadOnly,  Catalog,       Read(data::parse_index_info)),
         Spec("FT._LIST",       ReadOnly,  Catalog,       Read(|_| Ok(ReadCommand::ListIndexes))),
         Spec("HGET",           ReadOnly,  FirstArgument, Read(data::parse_hash_get)),
@@ -110,6 +112,8 @@ static COMMANDS: &[CommandSpec] = {
         Spec("PSUBSCRIBE",     ReadOnly,  NoData, Session(|arguments| session::parse_subscribe(arguments, true))),
         Spec("UNSUBSCRIBE",    ReadOnly,  NoData, Session(|arguments| session::parse_unsubscribe(arguments, false))),
         Spec("PUNSUBSCRIBE",   ReadOnly,  NoData, Session(|arguments| session::parse_unsubscribe(arguments, true))),
+        Spec("FT.CURSOR READ", ReadOnly,  NoData, Session(aggregate::parse_cursor_read)),
+        Spec("FT.CURSOR DEL",  ReadOnly,  NoData, Session(aggregate::parse_cursor_delete)),
         Spec("CLIENT ID",      ReadOnly,  NoData, Session(|_| Ok(SessionCommand::GetClientId))),
         Spec("CLIENT INFO",    ReadOnly,  NoData, Session(|_| Ok(SessionCommand::GetClientInfo))),
         Spec("CLIENT GETNAME", ReadOnly,  NoData, Session(|_| Ok(SessionCommand::GetClientName))),

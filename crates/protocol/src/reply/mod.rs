@@ -2,6 +2,7 @@
 //!
 //! Invariant: a status or error line is short and holds no control character, whatever text it is given.
 
+mod aggregation;
 mod index_info;
 mod search;
 
@@ -50,6 +51,7 @@ impl<'a> ReplyWriter<'a> {
             Reply::Encoded(bytes) => self.output.extend_from_slice(bytes),
             Reply::Error(error) => self.write_error(error),
             Reply::Search(response) => self.write_search_response(response),
+            Reply::Aggregate(response) => self.write_aggregate_response(response),
             Reply::IndexInfo(info) => {
                 self.write_reply(&index_info::build_reply(info, self.version))
             }

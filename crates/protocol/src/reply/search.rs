@@ -1,7 +1,7 @@
 //! The reply shapes of `FT.SEARCH`. Encoding allocates nothing beyond the output buffer.
 
 use super::{ReplyWriter, RespVersion};
-use vecgraft_model::SearchResponse;
+use vecgraft_model::{Position, SearchResponse};
 
 impl ReplyWriter<'_> {
     pub fn write_search_response(&mut self, response: &SearchResponse) {
@@ -20,8 +20,7 @@ impl ReplyWriter<'_> {
             }
             return;
         }
-        self.write_encoded(b"%6\r\n+attributes\r\n*0\r\n+format\r\n+STRING\r\n+results\r\n");
-        self.write_array_header(hit_count);
+        self.begin_results(hit_count);
         for hit_index in 0..hit_count {
             self.write_map_header(2 + usize::from(response.has_fields));
             self.write_encoded(b"+id\r\n");
@@ -32,10 +31,20 @@ impl ReplyWriter<'_> {
             }
             self.write_encoded(b"+values\r\n*0\r\n");
         }
+        self.finish_results(response.total_count, response.position);
+    }
+
+    /// Writes the part of a RESP3 reply that precedes its results.
+    pub(super) fn begin_results(&mut self, result_count: usize) {
+        self.write_encoded(b"%6\r\n+attributes\r\n*0\r\n+format\r\n+STRING\r\n+results\r\n");
+        self.write_array_header(result_count);
+    }
+
+    pub(super) fn finish_results(&mut self, total_count: u64, position: Position) {
         self.write_encoded(b"+total_results\r\n");
-        self.write_number(b':', response.total_count);
+        self.write_number(b':', total_count);
         self.write_encoded(b"+warning\r\n*0\r\n+position\r\n");
-        self.write_number(b':', response.position.0);
+        self.write_number(b':', position.0);
     }
 
     fn write_hit_fields(&mut self, response: &SearchResponse, hit_index: usize, position: &[u8]) {
@@ -49,7 +58,7 @@ impl ReplyWriter<'_> {
     }
 
     #[inline]
-    fn write_encoded(&mut self, bytes: &[u8]) {
+    pub(super) fn write_encoded(&mut self, bytes: &[u8]) {
         self.output.extend_from_slice(bytes);
     }
 }

@@ -21,6 +21,10 @@ impl<B: Backend> Connection<B> {
             return (self.submit_writes(vec![command], encoded, byte_count, min_position, shape))
                 .await;
         };
+        let shape = (read.get_cursor_options()).map_or(shape, |options| ReplyShape::Cursor {
+            reports_position,
+            options,
+        });
         self.execute_reads(ReadRequest {
             reads: [read].into(),
             encoded,

@@ -3,6 +3,7 @@
 use super::machine::Event;
 use super::{CloseReason, Connection};
 use crate::backend::Backend;
+use crate::cursors::{delete_cursor, read_cursor};
 use crate::node_commands::{REDIS_VERSION, list_modules};
 use crate::requester::{Requester, WaitReason};
 use std::time::{Duration, Instant};
@@ -56,6 +57,13 @@ impl<B: Backend> Connection<B> {
                 client_name,
             } => {
                 return self.execute_hello(version, credentials, client_name).await;
+            }
+            SessionCommand::ReadCursor {
+                cursor_id,
+                page_row_count,
+            } => read_cursor(cursor_id, page_row_count).unwrap_or_else(Reply::Error),
+            SessionCommand::DeleteCursor(cursor_id) => {
+                delete_cursor(cursor_id).unwrap_or_else(Reply::Error)
             }
             SessionCommand::GetClientId => Reply::Integer(client.id as i64),
             SessionCommand::GetClientInfo => build_text(client.format_line()),

@@ -6,7 +6,7 @@ use crate::backend::Backend;
 use crate::reply_shape::{ReplyShape, ReplySlot};
 use crate::requester::{EncodedCommands, ReadRequest};
 use bytes::Bytes;
-use vecgraft_model::{CommandError, DataCommand, Position, ReadCommand, Reply, Transaction};
+use vecgraft_model::{CommandError, DataCommand, Position, Reply, Transaction};
 use vecgraft_protocol::{Command, Request, RequestLimits, SessionCommand};
 
 /// Bounds the time for which one transaction occupies the pipeline.
@@ -64,7 +64,14 @@ impl QueuedTransaction {
         }
         let slot = match command {
             Command::Data(command) => {
-                if let DataCommand::Read(ReadCommand::Search(request)) = &command {
+                if let DataCommand::Read(read) = &command
+                    && let Some(request) = read.get_search()
+                {
+                    if read.get_cursor_options().is_some() {
+                        return Err(CommandError::Invalid(
+                            "WITHCURSOR is not supported inside MULTI".into(),
+                        ));
+                    }
                     // A parsed query term takes as much memory as an argument.
                     self.argument_count += request.filter.count_terms();
                 }

@@ -8,7 +8,7 @@ use crate::requester::{ReadRequest, Requester};
 use std::collections::VecDeque;
 use std::time::Duration;
 use vecgraft_forwarding::{ForwardedRead, ReadBatch, RequestOutcome};
-use vecgraft_model::{CommandError, Position, ReadCommand, SearchRequest};
+use vecgraft_model::{CommandError, Position, SearchRequest};
 
 /// A batch runs on one core, so a longer one would delay its first replies.
 const MAX_BATCH_READ_COUNT: usize = 16;
@@ -32,10 +32,7 @@ pub struct DeferredReads {
 impl ReadRequest {
     /// Returns the search, unless the request is another read or a transaction.
     pub fn get_single_search(&self) -> Option<&SearchRequest> {
-        match (&self.reads[..], &self.shape) {
-            ([ReadCommand::Search(search)], ReplyShape::Single { .. }) => Some(search),
-            _ => None,
-        }
+        (self.reads.first().filter(|_| self.shape.is_single()))?.get_search()
     }
 }
 

@@ -74,7 +74,7 @@ pub fn admit_request<'a>(
     request: &ReadRequest,
 ) -> Result<Ticket<'a>, CommandError> {
     let loop_index = requester.get_loop_index();
-    let Some(ReadCommand::Search(search)) = find_single_read(request) else {
+    let Some(search) = request.get_single_search() else {
         return Ok(admission.admit_read(loop_index));
     };
     admission.admit_search(
@@ -238,7 +238,7 @@ fn try_search_inline(
 }
 
 fn find_single_read(request: &ReadRequest) -> Option<&ReadCommand> {
-    (request.reads.first()).filter(|_| matches!(request.shape, ReplyShape::Single { .. }))
+    (request.reads.first()).filter(|_| request.shape.is_single())
 }
 
 fn choose_executor(store: &Store, read: &ReadCommand) -> Executor {

@@ -71,7 +71,7 @@ async fn read_on_pool(
         &server.read_pool,
         server.event_loops.len() * SPARE_CONTEXTS_PER_CORE,
     );
-    let is_knn = matches!(&reads[..], [ReadCommand::Search(search)] if search.knn.is_some());
+    let is_knn = matches!(&reads[..], [read] if read.get_search().is_some_and(|search| search.knn.is_some()));
     loop {
         let may_block = server.node.get_serving_store()?.may_block_on_vectors();
         let turn = pool.wait_for_turn(ticket, class, may_block);

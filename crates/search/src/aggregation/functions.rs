@@ -1,0 +1,225 @@
+//! The functions of expressions. `libm` gives equal results on every platform.
+
+use bytes::Bytes;
+use jiff::civil::DateTime;
+use jiff::fmt::strtime::BrokenDownTime;
+use jiff::tz::Offset;
+use jiff::{Timestamp, fmt::strtime};
+use std::ops::RangeInclusive;
+use vecgraft_model::{CommandError, Value, format_number, quote_bytes};
+
+/// Each step could otherwise multiply the length of a text.
+const MAX_TEXT_BYTES: usize = 1 << 20;
+/// As in Redis.
+const MAX_SPLIT_COUNT: usize = 1024;
+const DEFAULT_TIME_FORMAT: &[u8] = b"%FT%TZ";
+const MAX_TIME_FORMAT_BYTES: usize = 256;
+
+type FunctionResult = Result<Value, CommandError>;
+pub(super) type Function = fn(&[Value]) -> FunctionResult;
+
+/// Returns the function `name`, and the numbers of arguments that it takes.
+#[rustfmt::skip]
+pub(super) fn find_function(name: &str) -> Result<(Function, RangeInclusive<usize>), CommandError> {
+    let (function, counts): (Function, _) = match name {
+        "!" => (|values| create_number(!is_truthy(&values[0])), 1..=1),
+        "abs" => (|values| map_number(values, f64::abs), 1..=1),
+        "ceil" => (|values| map_number(values, f64::ceil), 1..=1),
+        "floor" => (|values| map_number(values, f64::floor), 1..=1),
+        "sqrt" => (|values| map_number(values, f64::sqrt), 1..=1),
+        "exp" => (|values| map_number(values, libm::exp), 1..=1),
+        "log" => (|values| map_number(values, libm::log), 1..=1),
+        "log2" => (|values| map_number(values, libm::log2), 1..=1),
+        "to_number" => (|values| create_number(convert_to_number(&values[0])?), 1..=1),
+        "to_str" => (|values| Ok(Value::Text(convert_to_text(&values[0]))), 1..=1),
+        "lower" => (|values| map_text(values, <[u8]>::to_ascii_lowercase), 1..=1),
+        "upper" => (|values| map_text(values, <[u8]>::to_ascii_uppercase), 1..=1),
+        "strlen" => (|values| create_number(get_text(&values[0])?.len() as f64), 1..=1),
+        "startswith" => (|values| create_number(get_text(&values[0])?.starts_with(get_text(&values[1])?)), 2..=2),
+        "contains" => (count_occurrences, 2..=2),
+        "substr" => (take_substring, 3..=3),
+        "split" => (split_text, 1..=3),
+        "format" => (format_values, 1..=255),
+        "minute" => (|values| map_number(values, |seconds| (seconds / 60.0).floor() * 60.0), 1..=1),
+        "hour" => (|values| map_number(values, |seconds| (seconds / 3600.0).floor() * 3600.0), 1..=1),
+        "day" => (|values| map_number(values, |seconds| (seconds / 86400.0).floor() * 86400.0), 1..=1),
+        "month" => (|values| map_time(values, |time| count_seconds(time.first_of_month().start_of_day())), 1..=1),
+        "year" => (|values| map_time(values, |time| time.year().into()), 1..=1),
+        "monthofyear" => (|values| map_time(values, |time| (time.month() - 1).into()), 1..=1),
+        "dayofyear" => (|values| map_time(values, |time| (time.day_of_year() - 1).into()), 1..=1),
+        "dayofmonth" => (|values| map_time(values, |time| time.day().into()), 1..=1),
+        "dayofweek" => (|values| map_time(values, |time| time.weekday().to_sunday_zero_offset().into()), 1..=1),
+        "timefmt" => (format_time, 1..=2),
+        "parsetime" => (parse_time, 2..=2),
+        _ => return Err(CommandError::Invalid(format!("function {} is not supported", quote_bytes(name.as_bytes())))),
+    };
+    Ok((function, counts))
+}
+
+pub(super) fn is_truthy(value: &Value) -> bool {
+    match value {
+        Value::Missing | Value::Null => false,
+        Value::Number(number) => *number != 0.0,
+        Value::Text(text) => !text.is_empty(),
+        Value::List(elements) => !elements.is_empty(),
+    }
+}
+
+#[cold]
+fn create_type_error(value: &Value, expected: &str) -> CommandError {
+    let value = match value {
+        Value::Missing | Value::Null => "NULL".into(),
+        Value::List(_) => "a list".into(),
+        Value::Number(number) => format_number(*number),
+        Value::Text(text) => quote_bytes(text),
+    };
+    CommandError::Invalid(format!("an operand is {value}: expected {expected}"))
+}
+
+#[inline]
+pub(super) fn convert_to_number(value: &Value) -> Result<f64, CommandError> {
+    value
+        .to_number()
+        .ok_or_else(|| create_type_error(value, "a number"))
+}
+
+fn convert_to_text(value: &Value) -> Bytes {
+    match value {
+        Value::Text(text) => text.clone(),
+        Value::Number(number) => format_number(*number).into(),
+        _ => Bytes::new(),
+    }
+}
+
+fn get_text(value: &Value) -> Result<&Bytes, CommandError> {
+    match value {
+        Value::Text(text) => Ok(text),
+        _ => Err(create_type_error(value, "a string")),
+    }
+}
+
+fn get_optional_text<'a>(
+    value: Option<&'a Value>,
+    default: &'a [u8],
+) -> Result<&'a [u8], CommandError> {
+    value.map_or(Ok(default), |value| Ok(get_text(value)?))
+}
+
+fn create_number(number: impl Into<f64>) -> FunctionResult {
+    Ok(Value::Number(number.into()))
+}
+
+fn map_number(values: &[Value], compute: impl Fn(f64) -> f64) -> FunctionResult {
+    create_number(values[0].to_number().map_or(f64::NAN, compute))
+}
+
+fn map_text(values: &[Value], convert: fn(&[u8]) -> Vec<u8>) -> FunctionResult {
+    Ok(get_text(&values[0]).map_or(Value::Null, |text| Value::Text(convert(text).into())))
+}
+
+/// Occurrences may overlap.
+fn count_occurrences(values: &[Value]) -> FunctionResult {
+    let (text, finder) = (
+        get_text(&values[0])?,
+        memchr::memmem::Finder::new(get_text(&values[1])?),
+    );
+    let find_end = |&start: &usize| Some(start + finder.find(text.get(start..)?)? + 1);
+    create_number(std::iter::successors(find_end(&0), find_end).count() as f64)
+}
+
+/// A negative offset counts from the end, and a negative length ends that far before it.
+fn take_substring(values: &[Value]) -> FunctionResult {
+    let text = get_text(&values[0])?;
+    let locate = |start: usize, value: &Value| {
+        let offset = convert_to_number(value)? as isize;
+        let origin = if offset < 0 { text.len() } else { start };
+        Ok(origin
+            .saturating_add_signed(offset)
+            .clamp(start, text.len()))
+    };
+    let start = locate(0, &values[1])?;
+    Ok(Value::copy_text(&text[start..locate(start, &values[2])?]))
+}
+
+fn create_byte_set(bytes: &[u8]) -> [bool; 256] {
+    let mut set = [false; 256];
+    bytes.iter().for_each(|&byte| set[usize::from(byte)] = true);
+    set
+}
+
+fn split_text(values: &[Value]) -> FunctionResult {
+    let is_separator = create_byte_set(get_optional_text(values.get(1), b",")?);
+    let is_trimmed = create_byte_set(get_optional_text(values.get(2), b" ")?);
+    let trim_part = |part: &[u8]| {
+        let is_kept = |&byte: &u8| !is_trimmed[usize::from(byte)];
+        Some(Value::copy_text(
+            &part[part.iter().position(is_kept)?..=part.iter().rposition(is_kept)?],
+        ))
+    };
+    let parts = get_text(&values[0])?.split(|&byte| is_separator[usize::from(byte)]);
+    Ok(Value::List(
+        parts.filter_map(trim_part).take(MAX_SPLIT_COUNT).collect(),
+    ))
+}
+
+fn format_values(values: &[Value]) -> FunctionResult {
+    let (mut template, mut arguments) = (get_text(&values[0])?.iter(), values[1..].iter());
+    let mut text = Vec::new();
+    while let Some(&byte) = template.next() {
+        match (byte == b'%').then(|| template.next()) {
+            None | Some(Some(b'%')) => text.push(byte),
+            Some(Some(b's')) => match arguments.next() {
+                Some(Value::Null) => text.extend(b"(null)"),
+                Some(value) => text.extend(convert_to_text(value)),
+                None => {
+                    return Err(create_type_error(
+                        &values[0],
+                        "one %s for each further argument",
+                    ));
+                }
+            },
+            Some(_) => {
+                return Err(create_type_error(
+                    &values[0],
+                    "a format with only %s and %%",
+                ));
+            }
+        }
+        if text.len() > MAX_TEXT_BYTES {
+            return Err(CommandError::LimitExceeded(format!(
+                "the result of format() exceeds the limit of {MAX_TEXT_BYTES} bytes"
+            )));
+        }
+    }
+    Ok(Value::Text(text.into()))
+}
+
+fn convert_to_timestamp(value: &Value) -> Option<Timestamp> {
+    let seconds = value.to_number().filter(|seconds| seconds.is_finite())?;
+    Timestamp::from_second(seconds as i64).ok()
+}
+
+fn count_seconds(time: DateTime) -> f64 {
+    Offset::UTC
+        .to_timestamp(time)
+        .map_or(f64::NAN, |timestamp| timestamp.as_second() as f64)
+}
+
+fn map_time(values: &[Value], compute: fn(DateTime) -> f64) -> FunctionResult {
+    let compute = |timestamp| Value::Number(compute(Offset::UTC.to_datetime(timestamp)));
+    Ok(convert_to_timestamp(&values[0]).map_or(Value::Null, compute))
+}
+
+fn format_time(values: &[Value]) -> FunctionResult {
+    let format = get_optional_text(values.get(1), DEFAULT_TIME_FORMAT)?;
+    let text = convert_to_timestamp(&values[0])
+        .filter(|_| format.len() <= MAX_TIME_FORMAT_BYTES)
+        .and_then(|timestamp| strtime::format(format, timestamp).ok());
+    Ok(text.map_or(Value::Null, |text| Value::Text(text.into())))
+}
+
+fn parse_time(values: &[Value]) -> FunctionResult {
+    let time = BrokenDownTime::parse(get_text(&values[1])?, get_text(&values[0])?);
+    Ok((time.and_then(|time| time.to_datetime()))
+        .map_or(Value::Null, |time| Value::Number(count_seconds(time))))
+}

@@ -1,0 +1,152 @@
+//! `FT.AGGREGATE` and `FT.TAGVALS`: a search at one position, whose matches feed a `pipeline`.
+//!
+//! Groups of a filter's matches are computed from columns (`scan`). Every other pipeline gets the hits of
+//! the search in their order, which is equal on all nodes, one page at a time.
+
+mod arrange;
+mod expression;
+mod functions;
+mod groups;
+mod memory;
+mod pipeline;
+mod properties;
+mod reducers;
+mod scan;
+mod value_cache;
+
+pub(crate) use pipeline::PipelineRun;
+pub use value_cache::remove_idle_value_caches;
+
+use crate::{SearchContext, search_at_pin};
+use bytes::Bytes;
+use scan::ColumnScan;
+use std::collections::BTreeSet;
+use vecgraft_filter::{find_field_index, visit_terms};
+use vecgraft_model::*;
+use vecgraft_state::Store;
+use vecgraft_state::pin::{Pin, ReadError};
+use vecgraft_state::pinned_index::PinnedIndex;
+use vecgraft_state::reply_budget::ReplyCharge;
+
+/// The first page of hits tells how many fit in `PAGE_BYTES`.
+const FIRST_PAGE_HIT_COUNT: usize = 1024;
+const PAGE_BYTES: usize = 8 << 20;
+/// Approximate memory of a search for each hit, beside its response.
+const HIT_BYTES: usize = 64;
+
+pub(crate) fn aggregate_at_pin(
+    store: &Store,
+    pin: &mut Pin,
+    pinned_indexes: &[PinnedIndex],
+    request: &AggregateRequest,
+    context: &mut SearchContext,
+) -> Result<AggregateResponse, ReadError> {
+    let catalog = pin.catalog.clone();
+    let index = &catalog.indexes[catalog.find_index_number(&request.search.index_name)?];
+    let (definition, mut search) = (&*index.definition, request.search.clone());
+    let score_names = list_score_names(&search);
+    let mut run = PipelineRun::bind_pipeline(&request.pipeline, definition, &score_names)?;
+    let has_column =
+        |field_index: usize| !matches!(definition.fields[field_index].kind, FieldKind::Vector(_));
+    if run.accepts_unordered_rows()
+        && !search.has_vector_clause()
+        && (run.inputs.iter()).all(|input| input.field_index.is_some_and(has_column))
+    {
+        search.limit = 0;
+        let scan = &mut ColumnScan::new(&mut run, index);
+        search_at_pin(store, pin, pinned_indexes, &search, context, scan)?;
+        return Ok(run.finish_rows(pin.position)?);
+    }
+    let (mut end_rank, hits) = (usize::MAX, &mut SearchResponse::default());
+    if let Some(limit) = run.find_hit_limit() {
+        (search.sort_order, end_rank) = (limit.sort_order, limit.hit_count);
+    }
+    // Only the order of a plain filter is cheap to resume.
+    let is_paged =
+        score_names.is_empty() && !search.has_vector_clause() && search.sort_order.is_none();
+    search.projection = run.get_projection();
+    search.limit = end_rank.min(if is_paged {
+        FIRST_PAGE_HIT_COUNT
+    } else {
+        usize::MAX
+    });
+    loop {
+        search_at_pin(store, pin, pinned_indexes, &search, context, hits)?;
+        let _charge = ReplyCharge::for_encoding(hits.get_memory_bytes())?;
+        run.collect_hits(hits)?;
+        search.offset += hits.get_hit_count();
+        if !is_paged || search.offset >= end_rank.min(hits.total_count as usize) {
+            break;
+        }
+        let hit_bytes = HIT_BYTES + hits.get_memory_bytes() / hits.get_hit_count();
+        search.limit = (PAGE_BYTES / hit_bytes).clamp(1, end_rank - search.offset);
+    }
+    if hits.total_count > search.offset as u64 {
+        run.skip_hits(hits.total_count - search.offset as u64);
+    }
+    Ok(run.finish_rows(pin.position)?)
+}
+
+/// Returns the distinct tags of a field, sorted.
+pub(crate) fn list_tags_at_pin(
+    store: &Store,
+    pin: &mut Pin,
+    index_name: &Bytes,
+    attribute: &Bytes,
+    context: &mut SearchContext,
+) -> Result<Reply, ReadError> {
+    let definition = pin.catalog.indexes[pin.catalog.find_index_number(index_name)?]
+        .definition
+        .clone();
+    let field = &definition.fields[find_field_index(&definition, attribute)?];
+    if !matches!(field.kind, FieldKind::Tag { .. }) {
+        let message = format!("field {} is not a TAG field", quote_bytes(attribute));
+        return Err(CommandError::Invalid(message).into());
+    }
+    let request = AggregateRequest {
+        search: SearchRequest {
+            index_name: index_name.clone(),
+            ..SearchRequest::default()
+        },
+        pipeline: Pipeline {
+            steps: vec![PipelineStep::Group {
+                properties: vec![attribute.clone()],
+                reducers: Vec::new(),
+            }],
+            ..Pipeline::default()
+        },
+        cursor: None,
+    };
+    let groups = aggregate_at_pin(store, pin, &[], &request, context)?;
+    let (mut tags, mut memory) = (BTreeSet::new(), memory::PipelineMemory::default());
+    for (_, value) in groups.list_rows().flatten() {
+        let mut added_bytes = 0;
+        if let Value::Text(text) = value {
+            visit_terms(&field.kind, &text, |tag| {
+                if !tags.contains(tag) {
+                    added_bytes += 3 * size_of::<Reply>() + tag.len();
+                    tags.insert(Bytes::copy_from_slice(tag));
+                }
+            });
+        }
+        memory.add_bytes(added_bytes)?;
+    }
+    Ok(Reply::Array(tags.into_iter().map(Reply::Bulk).collect()))
+}
+
+/// Lists the names under which the hits of `search` carry numbers.
+fn list_score_names(search: &SearchRequest) -> Vec<Bytes> {
+    let mut names = Vec::from_iter(search.knn.iter().map(|knn| {
+        let create_default_name = || [b"__", &knn.attribute[..], b"_score"].concat().into();
+        knn.score_field.clone().unwrap_or_else(create_default_name)
+    }));
+    append_range_names(&search.filter, &mut names);
+    names
+}
+
+fn append_range_names(filter: &Filter, names: &mut Vec<Bytes>) {
+    if let Filter::VectorRange { score_field, .. } = filter {
+        names.extend(score_field.clone());
+    }
+    (filter.get_operands().iter()).for_each(|operand| append_range_names(operand, names));
+}

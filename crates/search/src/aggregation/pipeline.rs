@@ -1,0 +1,301 @@
+//! Runs the steps of a pipeline on rows that arrive one at a time, without a lock.
+//!
+//! A row is one value for each slot. It passes the steps until a `GROUPBY` or a `SORTBY` keeps it, and
+//! those yield their own rows once the input has ended.
+
+use super::arrange::RowSorter;
+use super::expression::BoundExpression;
+use super::functions::is_truthy;
+use super::groups::GroupTable;
+use super::memory::PipelineMemory;
+use super::properties::{Input, Properties};
+use bytes::Bytes;
+use smallvec::SmallVec;
+use std::ops::Range;
+use vecgraft_model::*;
+use vecgraft_state::cancellation::check_cancellation;
+
+enum Step {
+    Apply {
+        expression: BoundExpression,
+        slot_index: usize,
+    },
+    Filter(BoundExpression),
+    Limit(Range<usize>),
+    Sort(RowSorter),
+    Group(GroupTable),
+}
+
+/// What a search may leave out, because the pipeline would discard it.
+pub(super) struct HitLimit {
+    pub sort_order: Option<SortOrder>,
+    pub hit_count: usize,
+}
+
+pub(crate) struct PipelineRun<'a> {
+    definition: &'a IndexDefinition,
+    /// Each step with the number of rows that it has received.
+    steps: Vec<(Step, u64)>,
+    pub(super) inputs: Vec<Input>,
+    /// With `LOAD *`, the slot of a list of all names and values of the hash.
+    all_fields_slot_index: Option<usize>,
+    loads_all_fields: bool,
+    /// The slots that no row exceeds.
+    slot_count: usize,
+    output_names: Vec<Bytes>,
+    output: RowWriter,
+    memory: PipelineMemory,
+}
+
+fn bind_step(step: &PipelineStep, properties: &mut Properties) -> Result<Step, CommandError> {
+    let mut bind_property = |name: &Bytes| properties.bind_property(name);
+    Ok(match step {
+        PipelineStep::Apply { expression, alias } => Step::Apply {
+            expression: BoundExpression::bind_expression(expression, &mut bind_property)?,
+            slot_index: properties.bind_alias(alias),
+        },
+        PipelineStep::Filter(expression) => Step::Filter(BoundExpression::bind_expression(
+            expression,
+            &mut bind_property,
+        )?),
+        PipelineStep::Arrange { sort_orders, page } if sort_orders.is_empty() => {
+            Step::Limit(page.clone())
+        }
+        PipelineStep::Arrange { sort_orders, page } => {
+            let orders = (sort_orders.iter())
+                .map(|order| Ok((bind_property(&order.attribute)?, order.is_descending)));
+            Step::Sort(RowSorter::new(
+                orders.collect::<Result<_, CommandError>>()?,
+                page.clone(),
+            ))
+        }
+        PipelineStep::Group {
+            properties: key_names,
+            reducers,
+        } => {
+            let mut bind_all = |names: &[Bytes]| {
+                names
+                    .iter()
+                    .map(&mut bind_property)
+                    .collect::<Result<Vec<_>, _>>()
+            };
+            let key_slot_indexes = bind_all(key_names)?;
+            let functions = (reducers.iter())
+                .map(|reducer| Ok((reducer.function, bind_all(&reducer.properties)?)));
+            let table = GroupTable::new(
+                key_slot_indexes,
+                functions.collect::<Result<_, CommandError>>()?,
+            );
+            let aliases = reducers.iter().map(|reducer| &reducer.alias);
+            properties.replace_names(key_names.iter().chain(aliases).cloned().collect());
+            Step::Group(table)
+        }
+    })
+}
+
+impl<'a> PipelineRun<'a> {
+    /// `score_names` are the numbers that each hit carries beside its hash fields.
+    pub fn bind_pipeline(
+        pipeline: &Pipeline,
+        definition: &'a IndexDefinition,
+        score_names: &[Bytes],
+    ) -> Result<Self, CommandError> {
+        let mut properties = Properties::new(pipeline, definition, score_names);
+        let (mut steps, mut slot_count) = (Vec::new(), properties.names.len());
+        for step in &pipeline.steps {
+            steps.push((bind_step(step, &mut properties)?, 0));
+            slot_count = slot_count
+                .max(properties.names.len())
+                .max(properties.hit_slot_count.unwrap_or(0));
+        }
+        let has_groups = properties.hit_slot_count.is_some();
+        properties
+            .inputs
+            .retain(|input| input.is_used || !has_groups);
+        let loads_all_fields = pipeline.loads_all_fields && !has_groups;
+        Ok(Self {
+            definition,
+            steps,
+            inputs: properties.inputs,
+            all_fields_slot_index: loads_all_fields.then_some(slot_count),
+            loads_all_fields,
+            slot_count: slot_count + usize::from(loads_all_fields),
+            output_names: properties.names,
+            output: RowWriter::default(),
+            memory: PipelineMemory::default(),
+        })
+    }
+
+    /// Returns the fields that the hits of `collect_hits` must have.
+    pub fn get_projection(&self) -> Projection {
+        let create_field = |input: &Input| ReturnField {
+            name: input.source_name.clone(),
+            alias: None,
+        };
+        match self.loads_all_fields {
+            true => Projection::AllFields,
+            false => Projection::Fields(self.inputs.iter().map(create_field).collect()),
+        }
+    }
+
+    /// Returns whether the result is the same for every order of the hits.
+    pub(super) fn accepts_unordered_rows(&self) -> bool {
+        let mut steps = self.steps.iter().map(|(step, _)| step);
+        let first_step = steps.find(|step| !matches!(step, Step::Apply { .. } | Step::Filter(_)));
+        matches!(first_step, Some(Step::Group(table)) if !table.needs_ordered_rows())
+    }
+
+    pub(super) fn find_hit_limit(&self) -> Option<HitLimit> {
+        let (sort_order, hit_count) = match &self.steps.first()?.0 {
+            Step::Limit(page) => (None, page.end),
+            Step::Sort(RowSorter { orders, page, .. }) => {
+                let &[(slot_index, is_descending)] = &orders[..] else {
+                    return None;
+                };
+                let is_indexed_number = |input: &&Input| {
+                    input.slot_index == slot_index
+                        && input.is_numeric
+                        && input.field_index.is_some()
+                };
+                let attribute = self
+                    .inputs
+                    .iter()
+                    .find(is_indexed_number)?
+                    .source_name
+                    .clone();
+                (
+                    Some(SortOrder {
+                        attribute,
+                        is_descending,
+                    }),
+                    page.end,
+                )
+            }
+            _ => return None,
+        };
+        Some(HitLimit {
+            sort_order,
+            hit_count,
+        })
+    }
+
+    /// Accounts for the hits that follow those of `find_hit_limit`.
+    pub(super) fn skip_hits(&mut self, hit_count: u64) {
+        self.steps[0].1 += hit_count;
+    }
+
+    pub(super) fn create_row(&self) -> Vec<Value> {
+        vec![Value::Missing; self.slot_count]
+    }
+
+    /// Adds the next hits, in their order.
+    pub fn collect_hits(&mut self, hits: &SearchResponse) -> Result<(), CommandError> {
+        let mut row = self.create_row();
+        for hit_index in 0..hits.get_hit_count() {
+            check_cancellation()?;
+            for input in &self.inputs {
+                let name = (input.field_index.filter(|_| self.loads_all_fields))
+                    .map_or(&input.source_name, |index| {
+                        &self.definition.fields[index].identifier
+                    });
+                let value = (hits.get_fields(hit_index).find(|(own, _)| own == name))
+                    .map(|(_, value)| value)
+                    .or_else(|| (name == KEY_FIELD).then(|| hits.get_key(hit_index)));
+                row[input.slot_index] = input.parse_value(value);
+            }
+            if let Some(slot_index) = self.all_fields_slot_index {
+                let texts = hits
+                    .get_fields(hit_index)
+                    .flat_map(|(name, value)| [name, value]);
+                row[slot_index] = Value::List(texts.map(Value::copy_text).collect());
+            }
+            self.push_rows(0, &mut row, 1)?;
+        }
+        Ok(())
+    }
+
+    /// Passes `row_count` copies of `row` to a step. Several need `accepts_unordered_rows`.
+    #[inline]
+    pub(super) fn push_rows(
+        &mut self,
+        step_index: usize,
+        row: &mut [Value],
+        row_count: u64,
+    ) -> Result<(), CommandError> {
+        for (step, received_count) in &mut self.steps[step_index..] {
+            *received_count += row_count;
+            match step {
+                Step::Apply {
+                    expression,
+                    slot_index,
+                } => row[*slot_index] = expression.evaluate_row(row)?,
+                Step::Filter(expression) if is_truthy(&expression.evaluate_row(row)?) => {}
+                Step::Limit(page) if page.contains(&(*received_count as usize - 1)) => {}
+                Step::Filter(_) | Step::Limit(_) => return Ok(()),
+                Step::Sort(sorter) => return sorter.add_row(row, &mut self.memory),
+                Step::Group(table) => return table.add_rows(row, row_count, &mut self.memory),
+            }
+        }
+        self.write_row(row)
+    }
+
+    fn write_row(&mut self, row: &[Value]) -> Result<(), CommandError> {
+        let mut fields: SmallVec<[_; 8]> =
+            (self.output_names.iter().map(|name| &name[..]).zip(row))
+                .filter(|(_, value)| !matches!(value, Value::Missing))
+                .collect();
+        let texts = self
+            .all_fields_slot_index
+            .map_or(&[][..], |index| row[index].list_elements());
+        for pair in texts.chunks(2) {
+            if let [Value::Text(name), value] = pair
+                && !self.output_names.contains(name)
+            {
+                fields.push((name, value));
+            }
+        }
+        // Values can share their memory, so the row must fit before it is written.
+        let (old_bytes, row_bytes) = (
+            self.output.get_byte_count(),
+            row.iter().map(Value::count_bytes).sum(),
+        );
+        self.memory.add_bytes(row_bytes)?;
+        self.output.push_row(&fields);
+        self.memory.remove_bytes(row_bytes);
+        self.memory
+            .add_bytes(self.output.get_byte_count() - old_bytes)
+    }
+
+    /// Ends the input, and returns the result.
+    pub fn finish_rows(mut self, position: Position) -> Result<AggregateResponse, CommandError> {
+        // The rows that the last `LIMIT` or `MAX` has removed, unless a `GROUPBY` follows it.
+        let mut removed_count = 0;
+        for step_index in 0..self.steps.len() {
+            let (step, received_count) = &mut self.steps[step_index];
+            let count_removed = |page: &Range<usize>| {
+                *received_count
+                    - ((*received_count).min(page.end as u64)).saturating_sub(page.start as u64)
+            };
+            let rows: Box<dyn Iterator<Item = Vec<Value>>>;
+            (removed_count, rows) = match std::mem::replace(step, Step::Limit(0..0)) {
+                Step::Apply { .. } | Step::Filter(_) => continue,
+                Step::Limit(page) => (
+                    count_removed(&page),
+                    Box::new(std::iter::empty()) as Box<dyn Iterator<Item = _>>,
+                ),
+                Step::Sort(sorter) => (
+                    count_removed(&sorter.page),
+                    Box::new(sorter.into_rows()) as _,
+                ),
+                Step::Group(table) => (0, Box::new(table.into_rows()) as _),
+            };
+            for mut row in rows {
+                check_cancellation()?;
+                row.resize(self.slot_count, Value::Missing);
+                self.push_rows(step_index + 1, &mut row, 1)?;
+            }
+        }
+        let total_count = self.output.get_row_count() as u64 + removed_count;
+        Ok(self.output.into_response(position, total_count))
+    }
+}
