@@ -111,7 +111,7 @@ def test_refuse_bad_indexes_and_unsupported_commands(primary: Node) -> None:
         ("FT.DROPINDEX absent", ["Unknown Index name"]),
         ("FT.SUGADD names shoe 1", ["FT.SUGADD", "not supported"]),
         ("SET p:1 x", ["strings", "not supported"]),
-        ("WATCH p:1", ["WATCH", "not supported"]),
+        ("HSCAN p:1 0", ["HSCAN", "not supported"]),
         ("BACKUP ../outside", ["../outside"]),
     ]
     assert_refused(primary, [(tuple(line.split()), words) for line, words in cases])

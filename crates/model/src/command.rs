@@ -1,6 +1,6 @@
 //! Commands that read or change the keyspace and its indexes.
 
-use crate::{AggregateRequest, IndexDefinition, SearchRequest};
+use crate::{AggregateRequest, IndexDefinition, Position, SearchRequest};
 use bytes::Bytes;
 
 /// Executed by any serving node, at one position.
@@ -35,6 +35,10 @@ pub enum ReadCommand {
         field: Bytes,
     },
     Exists {
+        keys: Vec<Bytes>,
+    },
+    /// Replies like `Exists`. The connection keeps that count and its position.
+    Watch {
         keys: Vec<Bytes>,
     },
     Type {
@@ -116,6 +120,14 @@ pub enum WriteCommand {
         field: Bytes,
         value: Bytes,
     },
+    /// `HSETEX`. If `must_exist` is set, it applies only if that is so for every field.
+    HashSetGuarded {
+        key: Bytes,
+        fields: Vec<(Bytes, Bytes)>,
+        must_exist: Option<bool>,
+    },
+    /// Precedes the commands of a transaction that follows `WATCH`. If it fails, they all do.
+    CheckUnchanged(WatchedKeys),
     HashDelete {
         key: Bytes,
         fields: Vec<Bytes>,
@@ -164,16 +176,25 @@ pub enum WriteCommand {
     },
 }
 
+/// Keys, of which `existing_count` existed at `position`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct WatchedKeys {
+    pub keys: Vec<Bytes>,
+    pub position: Position,
+    pub existing_count: usize,
+}
+
 /// The number that `WITHVERSION` has last stored for a key, or 0.
 pub type KeyVersion = u64;
 
 impl WriteCommand {
-    /// Returns the keys that the command names.
+    /// Returns the keys that the command names and writes.
     pub fn list_keys(&self) -> &[Bytes] {
         use WriteCommand::*;
         match self {
             HashSet { key, .. }
             | HashSetIfAbsent { key, .. }
+            | HashSetGuarded { key, .. }
             | HashDelete { key, .. }
             | HashIncrement { key, .. }
             | HashIncrementFloat { key, .. }
@@ -181,9 +202,12 @@ impl WriteCommand {
             | Persist { key } => std::slice::from_ref(key),
             Delete { keys } => keys,
             Versioned { command, .. } => command.list_keys(),
-            FlushAll | CreateIndex(_) | DropIndex { .. } | SetAlias { .. } | DeleteAlias { .. } => {
-                &[]
-            }
+            CheckUnchanged(_)
+            | FlushAll
+            | CreateIndex(_)
+            | DropIndex { .. }
+            | SetAlias { .. }
+            | DeleteAlias { .. } => &[],
         }
     }
 }
@@ -204,6 +228,15 @@ impl DataCommand {
         }
     }
 
+    /// Returns the key and the fields of a command that sets fields to given values.
+    pub fn get_set_fields(&self) -> Option<(&Bytes, &[(Bytes, Bytes)])> {
+        match self.get_unversioned_write()? {
+            WriteCommand::HashSet { key, fields, .. }
+            | WriteCommand::HashSetGuarded { key, fields, .. } => Some((key, fields)),
+            _ => None,
+        }
+    }
+
     /// Returns false for a read, and for a write that only removes data.
     pub fn can_add_data(&self) -> bool {
         use WriteCommand::*;
@@ -213,6 +246,7 @@ impl DataCommand {
                 Delete { .. }
                     | HashDelete { .. }
                     | FlushAll
+                    | CheckUnchanged(_)
                     | DropIndex { .. }
                     | DeleteAlias { .. }
             )

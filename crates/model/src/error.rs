@@ -32,6 +32,9 @@ pub enum CommandError {
     /// A wait ended. For a write, the outcome is unknown.
     #[error("TIMEOUT {0}")]
     Timeout(String),
+    /// The transaction was not applied. Its client gets a nil reply to `EXEC` instead.
+    #[error("ERR a watched key has changed")]
+    WatchedKeyChanged,
 }
 
 impl CommandError {

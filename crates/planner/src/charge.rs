@@ -102,6 +102,8 @@ struct SharedMemory {
 impl BatchPlan<'_> {
     /// Puts an entry into the record. Call it after each change of the entry's document.
     pub(crate) fn mark_written(&mut self, entry_index: usize) {
+        self.written_keys
+            .push(self.overlay.entries[entry_index].hash);
         self.has_change = true;
         self.charge_entry(entry_index);
     }

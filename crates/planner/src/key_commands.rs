@@ -83,6 +83,25 @@ impl<'a> BatchPlan<'a> {
         }
     }
 
+    /// Returns 1 if it has set the fields, and 0 if one of them contradicts `must_exist`.
+    pub(crate) fn set_guarded_fields(
+        &mut self,
+        key: &'a [u8],
+        fields: &'a [(Bytes, Bytes)],
+        must_exist: Option<bool>,
+    ) -> Result<usize, CommandError> {
+        let entry_index = self.load_for_edit(key, fields.len());
+        let document = self.overlay.entries[entry_index].current.as_ref();
+        let has_field = |name: &Bytes| document.is_some_and(|own| own.find_field(name).is_some());
+        if must_exist
+            .is_some_and(|must_exist| fields.iter().any(|(name, _)| has_field(name) != must_exist))
+        {
+            return Ok(0);
+        }
+        let fields = (fields.iter()).map(|(name, value)| (&name[..], value[..].into()));
+        self.set_fields(key, fields).map(|_| 1)
+    }
+
     /// Returns the number of fields that existed. Deleting the last field deletes the key.
     pub(crate) fn delete_fields(&mut self, key: &'a [u8], names: &[Bytes]) -> usize {
         let entry_index = self.load_for_edit(key, names.len());

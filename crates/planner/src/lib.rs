@@ -25,6 +25,7 @@ mod table_plan;
 mod training;
 mod transaction;
 mod versions;
+mod watch;
 
 pub use lookahead::{NeighborFinder, NeighborHints};
 pub use memory::NodeLimits;
@@ -47,12 +48,14 @@ use table_plan::GraphInputs;
 use vecgraft_model::*;
 use vecgraft_state::Store;
 use vecgraft_state::effort::Calibration;
+use vecgraft_state::keyspace::KeyHash;
 use vecgraft_state::overlay::Overlay;
 use vecgraft_state::pending::PendingRecords;
 use vecgraft_state::proposal::check_proposal;
 use vecgraft_state::reply_budget::ReplyCharge;
 use vecgraft_state::store::State;
 use vecgraft_vectors::StorageConfig;
+use watch::WriteHistory;
 
 /// After a batch could not be planned, background work waits this long instead of failing in a loop.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
@@ -103,6 +106,7 @@ pub struct Planner {
     /// Whether other threads run the graphs' background jobs while there are writes.
     pub defers_graph_jobs: bool,
     next_table_index: usize,
+    write_history: WriteHistory,
     trainer: training::Trainer,
     clearer: clearing::SlotClearer,
     memory: MemoryEstimator,
@@ -184,6 +188,9 @@ struct BatchPlan<'a> {
     version_retention: VersionRetention,
     /// The versions that the current transaction stores at its end, by entry index.
     pending_versions: Vec<(usize, KeyVersion)>,
+    write_history: &'a WriteHistory,
+    /// The keys that the transactions so far have changed.
+    written_keys: Vec<KeyHash>,
 }
 
 impl Planner {
@@ -265,6 +272,7 @@ impl Planner {
         }
         (self.trainer).update_jobs(&state.tables, || self.memory.measure_store(store, state));
         let parent = self.get_planned_cursor(state);
+        self.write_history.begin_record(&parent);
         let (max_count, thread_count) =
             (self.limits.inserts_per_thread, rayon::current_num_threads());
         let inserts_per_thread = (self.backfill_pace.as_ref())
@@ -294,6 +302,8 @@ impl Planner {
             max_step_insert_count: inserts_per_thread * thread_count,
             version_retention: self.version_retention,
             pending_versions: Vec::new(),
+            write_history: &self.write_history,
+            written_keys: Vec::new(),
         };
         (maintenance.into_iter().flatten()).for_each(|request| batch.execute_maintenance(request));
         if !state.holds_shared_graph() && !transactions.is_empty() {
@@ -326,6 +336,7 @@ impl Planner {
         }
         let (sweep_percent, charge) = (sweep.get_percent(state), batch.charge);
         let reply_charge = batch.reply_charge.take();
+        let written_keys = take(&mut batch.written_keys);
         let clearer = (!is_ahead).then_some(&mut self.clearer);
         let draft = batch.draft_record(transactions, &self.pending, sweep_percent, clearer);
         let old_tables = state.tables.clone();
@@ -355,6 +366,17 @@ impl Planner {
             let pending_record = check_proposal(record, store, &self.pending)
                 .map_err(|error| PlanError::Internal(error.to_string()))?;
             record_hash = pending_record.cursor.record_hash;
+            let skips_positions = (maintenance.into_iter().flatten()).any(|request| {
+                matches!(
+                    request,
+                    Maintenance::BeginLeadership { .. } | Maintenance::SkipTo(_)
+                )
+            });
+            (self.write_history).finish_record(
+                &pending_record.cursor,
+                &written_keys,
+                skips_positions,
+            );
             self.memory
                 .push_record(pending_record.cursor.position, record.len(), charge);
             self.pending.push_record(pending_record, effects);

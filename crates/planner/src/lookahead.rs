@@ -8,7 +8,7 @@ use hashbrown::HashMap;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use vecgraft_graph::NeighborHint;
-use vecgraft_model::{NodeId, TableId, Transaction, WriteCommand};
+use vecgraft_model::{NodeId, TableId, Transaction};
 use vecgraft_state::Store;
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::table::{Table, find_table};
@@ -87,8 +87,7 @@ fn list_written_vectors<'a>(
 ) -> Vec<(TableId, &'a Bytes)> {
     let mut vectors = Vec::new();
     for command in transaction {
-        let Some(WriteCommand::HashSet { key, fields, .. }) = command.get_unversioned_write()
-        else {
+        let Some((key, fields)) = command.get_set_fields() else {
             continue;
         };
         for index in catalog.list_matching_indexes(key) {

@@ -80,6 +80,7 @@ impl Planner {
 fn names_its_keys(command: &DataCommand) -> bool {
     use ReadCommand::*;
     match command {
+        DataCommand::Write(vecgraft_model::WriteCommand::CheckUnchanged(_)) => true,
         DataCommand::Write(write) => !write.list_keys().is_empty(),
         DataCommand::Read(read) => matches!(
             read,

@@ -120,6 +120,10 @@ impl<'a> BatchPlan<'a> {
                     self.execute_write(command).unwrap_or_else(Reply::Error)
                 }
             };
+            if let Reply::Error(error @ CommandError::WatchedKeyChanged) = &reply {
+                // Only other checks precede it, so nothing has changed.
+                return Ok(refuse_transaction(self.position, transaction, error));
+            }
             if let Reply::Error(
                 error @ (CommandError::LimitExceeded(_) | CommandError::OutOfMemory(_)),
             ) = reply
@@ -191,6 +195,14 @@ impl<'a> BatchPlan<'a> {
             WriteCommand::HashSetIfAbsent { key, field, value } => {
                 self.set_absent_field(key, field, value).map(reply_integer)
             }
+            WriteCommand::HashSetGuarded {
+                key,
+                fields,
+                must_exist,
+            } => self
+                .set_guarded_fields(key, fields, *must_exist)
+                .map(reply_integer),
+            WriteCommand::CheckUnchanged(watched) => self.check_watched_keys(watched),
             WriteCommand::HashDelete { key, fields } => {
                 Ok(reply_integer(self.delete_fields(key, fields)))
             }
@@ -238,6 +250,7 @@ fn adds_data(command: &DataCommand) -> bool {
         Some(
             HashSet { .. }
                 | HashSetIfAbsent { .. }
+                | HashSetGuarded { .. }
                 | HashIncrement { .. }
                 | HashIncrementFloat { .. }
                 | CreateIndex(_)

@@ -78,7 +78,9 @@ impl ExecuteReads for Store {
             ReadCommand::Keys { .. } | ReadCommand::Digest => true,
             ReadCommand::Aggregate(_) | ReadCommand::TagValues { .. } => true,
             ReadCommand::Scan { count, .. } => *count > MAX_CHEAP_KEY_COUNT,
-            ReadCommand::Exists { keys } => keys.len() > MAX_CHEAP_KEY_COUNT,
+            ReadCommand::Exists { keys } | ReadCommand::Watch { keys } => {
+                keys.len() > MAX_CHEAP_KEY_COUNT
+            }
             ReadCommand::Search(request) => self.is_expensive_search(request),
             ReadCommand::HashGet { field, .. } => {
                 may_block_on_fields(self, std::slice::from_ref(field))

@@ -1,11 +1,17 @@
 //! Maps the result of a request to its reply.
 
 use crate::cursors::open_cursor;
-use vecgraft_model::{CommandError, CursorOptions, Reply, SearchResponse, TransactionResult};
+use std::sync::{Arc, OnceLock};
+use vecgraft_model::{
+    CommandError, CursorOptions, Position, Reply, SearchResponse, TransactionResult,
+};
 use vecgraft_protocol::ReplyWriter;
 
 /// Exceeds the reply to every write command.
 pub const MAX_WRITE_REPLY_BYTES: usize = 1024;
+
+/// The position of a `WATCH`, and the number of its keys that existed there.
+pub type WatchResult = OnceLock<(Position, usize)>;
 
 /// An element of the reply to `EXEC`.
 pub enum ReplySlot {
@@ -14,6 +20,8 @@ pub enum ReplySlot {
         reports_position: bool,
     },
     Constant(Reply),
+    /// Takes the reply to the check of a `WATCH`, and is no element. These slots come first.
+    Guard,
 }
 
 pub enum ReplyShape {
@@ -24,6 +32,11 @@ pub enum ReplyShape {
     Cursor {
         reports_position: bool,
         options: CursorOptions,
+    },
+    /// The reply counts the keys that exist, and the client gets `OK`.
+    Watch {
+        reports_position: bool,
+        result: Arc<WatchResult>,
     },
     Exec {
         reports_position: bool,
@@ -52,8 +65,8 @@ impl ReplyShape {
         result: &'a Result<TransactionResult, CommandError>,
     ) -> Option<&'a CommandError> {
         match (self, result.as_ref().map(|result| &result.replies[..])) {
-            (_, Err(error))
-            | (Self::Single { .. } | Self::Cursor { .. }, Ok([Reply::Error(error)])) => Some(error),
+            (_, Err(error)) => Some(error),
+            (_, Ok([Reply::Error(error)])) if self.is_single() => Some(error),
             _ => None,
         }
     }
@@ -83,7 +96,14 @@ impl ReplyShape {
         };
         // Inside the reply to `EXEC`, redis-py would return such an error as a value.
         let may_resend = may_resend && self.is_single();
-        let mut replies = replies.into_iter();
+        let guard_count = match self {
+            Self::Exec { slots, .. } => {
+                slots.partition_point(|slot| matches!(slot, ReplySlot::Guard))
+            }
+            _ => 0,
+        };
+        let is_aborted = replies.first() == Some(&Reply::Error(CommandError::WatchedKeyChanged));
+        let mut replies = replies.into_iter().skip(guard_count);
         let mut write_next_reply = |writer: &mut ReplyWriter, reports_position: bool| {
             let reply = replies
                 .next()
@@ -92,6 +112,13 @@ impl ReplyShape {
                 (Self::Cursor { options, .. }, Reply::Encoded(rows)) => {
                     open_cursor(&rows, *options).unwrap_or_else(Reply::Error)
                 }
+                (Self::Watch { result, .. }, reply) => match parse_count(&reply) {
+                    Some(existing_count) => {
+                        result.get_or_init(|| (position, existing_count));
+                        Reply::OK
+                    }
+                    None => reply,
+                },
                 (_, reply) => reply,
             };
             match reply {
@@ -109,6 +136,9 @@ impl ReplyShape {
             Self::Single { reports_position }
             | Self::Cursor {
                 reports_position, ..
+            }
+            | Self::Watch {
+                reports_position, ..
             } => write_next_reply(writer, *reports_position),
             Self::Exec {
                 reports_position,
@@ -117,17 +147,33 @@ impl ReplyShape {
                 if *reports_position {
                     writer.write_position_prefix(position);
                 }
-                writer.write_array_header(slots.len());
+                if is_aborted {
+                    return writer.write_nil_array();
+                }
+                writer.write_array_header(slots.len() - guard_count);
                 for slot in slots {
                     match slot {
                         ReplySlot::Data { reports_position } => {
                             write_next_reply(writer, *reports_position)
                         }
                         ReplySlot::Constant(reply) => writer.write_reply(reply),
+                        ReplySlot::Guard => {}
                     }
                 }
             }
         }
+    }
+}
+
+fn parse_count(reply: &Reply) -> Option<usize> {
+    match reply {
+        Reply::Integer(count) => Some(*count as usize),
+        Reply::Encoded(line) => str::from_utf8(line.strip_prefix(b":")?)
+            .ok()?
+            .trim_end()
+            .parse()
+            .ok(),
+        _ => None,
     }
 }
 

@@ -32,7 +32,7 @@ pub struct Overlay<'a> {
 /// A key that the batch has touched.
 pub struct Entry<'a> {
     pub key: &'a [u8],
-    hash: KeyHash,
+    pub hash: KeyHash,
     /// The document before this batch.
     pub stored: Option<Document<'a>>,
     /// The vector references of `stored`.

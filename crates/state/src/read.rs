@@ -219,7 +219,7 @@ impl Reader {
                     Ok(Reply::Integer(value.map_or(0, <[u8]>::len) as i64))
                 })?
             }
-            ReadCommand::Exists { keys } => {
+            ReadCommand::Exists { keys } | ReadCommand::Watch { keys } => {
                 let expiries = keys.iter().map(|key| source.find_expiry(key));
                 let counts =
                     expiries.map(|expiry| expiry.map(|expiry| i64::from(expiry.is_some())));

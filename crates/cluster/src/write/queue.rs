@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
-use vecgraft_model::{CommandError, LogIndex, Transaction, TransactionResult, WriteCommand};
+use vecgraft_model::{CommandError, LogIndex, Transaction, TransactionResult};
 use vecgraft_store::{Maintenance, NeighborHints, ReplyCharge};
 
 /// Another lookahead thread is woken when each awake one has more writes than this waiting.
@@ -135,7 +135,7 @@ impl WriteQueue {
         let (sender, receiver) = oneshot::channel();
         let min_bytes = self.min_vector_bytes.load(Ordering::Relaxed);
         let needs_search = transaction.iter().any(|command| {
-            matches!(command.get_unversioned_write(), Some(WriteCommand::HashSet { fields, .. })
+            matches!(command.get_set_fields(), Some((_, fields))
                 if fields.iter().any(|(_, value)| value.len() >= min_bytes))
         });
         let mut pending = self.pending.lock();

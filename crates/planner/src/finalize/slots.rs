@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::ptr;
-use vecgraft_model::{NodeId, TableId, Transaction, WriteCommand};
+use vecgraft_model::{NodeId, TableId, Transaction};
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::decoded_document::DecodedDocument;
 use vecgraft_state::document::{ReferenceList, VectorReference};
@@ -105,7 +105,7 @@ fn map_written_values<'t>(
         .collect();
     let mut values = HashMap::with_capacity(transactions.len());
     for command in transactions.iter().flatten() {
-        if let Some(WriteCommand::HashSet { fields, .. }) = command.get_unversioned_write() {
+        if let Some((_, fields)) = command.get_set_fields() {
             let vectors = (fields.iter().map(|(_, value)| &value[..]))
                 .filter(|value| vector_lengths.contains(&value.len()));
             values.extend(vectors.map(|vector| (ptr::from_ref(vector), vector)));

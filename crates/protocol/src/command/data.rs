@@ -70,6 +70,12 @@ pub(super) fn parse_exists(arguments: &mut Arguments) -> ParsedRead {
     })
 }
 
+pub(super) fn parse_watch(arguments: &mut Arguments) -> ParsedRead {
+    Ok(ReadCommand::Watch {
+        keys: arguments.take_list("key")?,
+    })
+}
+
 pub(super) fn parse_type(arguments: &mut Arguments) -> ParsedRead {
     Ok(ReadCommand::Type {
         key: arguments.take_bytes("key")?,
@@ -106,6 +112,42 @@ pub(super) fn parse_hash_set(arguments: &mut Arguments, replies_ok: bool) -> Par
         fields,
         replies_ok,
     })
+}
+
+pub(super) fn parse_guarded_hash_set(arguments: &mut Arguments) -> ParsedWrite {
+    let (key, mut must_exist) = (arguments.take_bytes("key")?, None);
+    loop {
+        let option = arguments.take_keyword("FIELDS")?;
+        match &*option {
+            "FIELDS" => break,
+            "FXX" | "FNX" if must_exist.is_none() => must_exist = Some(&*option == "FXX"),
+            "KEEPTTL" => {}
+            "EX" | "PX" | "EXAT" | "PXAT" => {
+                return Err(super::arguments::create_unsupported_error(format_args!(
+                    "HSETEX option {}, the expiry of single fields,",
+                    &*option
+                )));
+            }
+            _ => return Err(arguments.create_option_error(&option)),
+        }
+    }
+    let field_count = arguments.take_number("field count", 1..=u32::MAX)?;
+    let fields =
+        (0..field_count).map(|_| Ok((take_field_name(arguments)?, arguments.take_bytes("value")?)));
+    Ok(WriteCommand::HashSetGuarded {
+        key,
+        fields: fields.collect::<Result<_, CommandError>>()?,
+        must_exist,
+    })
+}
+
+/// A router sends it for `WATCH`. A client cannot.
+pub(super) fn parse_unchanged_check(arguments: &mut Arguments) -> ParsedWrite {
+    Ok(WriteCommand::CheckUnchanged(vecgraft_model::WatchedKeys {
+        position: vecgraft_model::Position(arguments.take_number("position", 0..=u64::MAX)?),
+        existing_count: arguments.take_number("key count", 0..=usize::MAX)?,
+        keys: arguments.take_list("key")?,
+    }))
 }
 
 pub(super) fn parse_hash_set_if_absent(arguments: &mut Arguments) -> ParsedWrite {

@@ -16,6 +16,7 @@ pub enum SessionCommand {
     Echo(Bytes),
     /// Replies `OK` and changes nothing, such as `SELECT 0`.
     NoOperation,
+    Unwatch,
     Quit,
     Auth(Credentials),
     Hello {

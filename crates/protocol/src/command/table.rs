@@ -67,6 +67,7 @@ static COMMANDS: &[CommandSpec] = {
         Spec("HEXISTS",        ReadOnly,  FirstArgument, Read(data::parse_hash_exists)),
         Spec("HSTRLEN",        ReadOnly,  FirstArgument, Read(data::parse_hash_value_length)),
         Spec("EXISTS",         ReadOnly,  AllArguments,  Read(data::parse_exists)),
+        Spec("WATCH",          ReadOnly,  AllArguments,  Read(data::parse_watch)),
         Spec("TYPE",           ReadOnly,  FirstArgument, Read(data::parse_type)),
         Spec("TTL",            ReadOnly,  FirstArgument, Read(|arguments| data::parse_time_to_live(arguments, false))),
         Spec("PTTL",           ReadOnly,  FirstArgument, Read(|arguments| data::parse_time_to_live(arguments, true))),
@@ -78,6 +79,7 @@ static COMMANDS: &[CommandSpec] = {
         Spec("HSET",           ReadWrite, FirstArgument, Write(|arguments| data::parse_hash_set(arguments, false))),
         Spec("HMSET",          ReadWrite, FirstArgument, Write(|arguments| data::parse_hash_set(arguments, true))),
         Spec("HSETNX",         ReadWrite, FirstArgument, Write(data::parse_hash_set_if_absent)),
+        Spec("HSETEX",         ReadWrite, FirstArgument, Write(data::parse_guarded_hash_set)),
         Spec("HDEL",           ReadWrite, FirstArgument, Write(data::parse_hash_delete)),
         Spec("HINCRBY",        ReadWrite, FirstArgument, Write(data::parse_hash_increment)),
         Spec("HINCRBYFLOAT",   ReadWrite, FirstArgument, Write(data::parse_hash_increment_float)),
@@ -89,6 +91,7 @@ static COMMANDS: &[CommandSpec] = {
         Spec("PEXPIREAT",      ReadWrite, FirstArgument, Write(|arguments| data::parse_expire(arguments, 1, ExpiryTime::UnixMs))),
         Spec("PERSIST",        ReadWrite, FirstArgument, Write(data::parse_persist)),
         Spec("WITHVERSION",    ReadWrite, Nested,        Write(parse_versioned_write)),
+        Spec("_UNCHANGED",     ReadWrite, Keyspace,      Write(data::parse_unchanged_check)),
         Spec("FLUSHALL",       ReadWrite, Keyspace,      Write(data::parse_flush_all)),
         Spec("FLUSHDB",        ReadWrite, Keyspace,      Write(data::parse_flush_all)),
         Spec("FT.CREATE",      ReadWrite, Catalog,       Write(data::parse_create_index)),
@@ -106,7 +109,7 @@ static COMMANDS: &[CommandSpec] = {
         Spec("QUIT",     Unauthenticated, NoData, Session(|_| Ok(SessionCommand::Quit))),
         Spec("PING",           ReadOnly,  NoData, Session(|arguments| Ok(SessionCommand::Ping(arguments.take_optional().cloned())))),
         Spec("ECHO",           ReadOnly,  NoData, Session(|arguments| arguments.take_bytes("message").map(SessionCommand::Echo))),
-        Spec("UNWATCH",        ReadOnly,  NoData, Session(|_| Ok(SessionCommand::NoOperation))),
+        Spec("UNWATCH",        ReadOnly,  NoData, Session(|_| Ok(SessionCommand::Unwatch))),
         Spec("SELECT",         ReadOnly,  NoData, Session(session::parse_select)),
         Spec("SUBSCRIBE",      ReadOnly,  NoData, Session(|arguments| session::parse_subscribe(arguments, false))),
         Spec("PSUBSCRIBE",     ReadOnly,  NoData, Session(|arguments| session::parse_subscribe(arguments, true))),
@@ -224,6 +227,7 @@ mod tests {
     #[test]
     fn declare_the_keys_and_the_role_that_each_write_needs() {
         let numbers = ["1", "2", "3"].map(Bytes::from);
+        let field_list = ["1", "FIELDS", "1", "2", "3"].map(Bytes::from);
         for CommandSpec(name, role, keys, kind) in COMMANDS {
             let Kind::Write(parse_write) = kind else {
                 continue;
@@ -231,7 +235,9 @@ mod tests {
             assert!(*role >= Role::ReadWrite, "{name}");
             let command = (1..=3)
                 .rev()
-                .find_map(|count| parse_write(&mut Arguments::new(b"", &numbers[..count])).ok());
+                .map(|count| &numbers[..count])
+                .chain([&field_list[..]])
+                .find_map(|words| parse_write(&mut Arguments::new(b"", words)).ok());
             let expected_count = match keys {
                 Keys::FirstArgument => 1,
                 Keys::AllArguments => 3,

@@ -12,9 +12,8 @@ pub(super) fn create_unknown_command_error(name: &Keyword) -> CommandError {
             "lists, sets and streams are not supported; every key holds a hash"
         }
         "VADD" | "VSIM" => "vector sets are not supported; use HSET and FT.SEARCH",
-        "WATCH" => "optimistic locking is not supported",
         "EVAL" | "EVALSHA" | "SCRIPT" | "FUNCTION" | "FCALL" => "scripting is not supported",
-        "HEXPIRE" | "HPEXPIRE" | "HEXPIREAT" | "HTTL" | "HPERSIST" | "HGETEX" | "HSETEX" => {
+        "HEXPIRE" | "HPEXPIRE" | "HEXPIREAT" | "HTTL" | "HPERSIST" | "HGETEX" => {
             "expiry of single fields is not supported; use EXPIRE on the key"
         }
         "HSCAN" => "scanning a hash is not supported; use HGETALL",

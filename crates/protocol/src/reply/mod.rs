@@ -97,6 +97,13 @@ impl<'a> ReplyWriter<'a> {
         self.write_length(b'*', element_count);
     }
 
+    pub fn write_nil_array(&mut self) {
+        match self.version {
+            RespVersion::Resp2 => self.write_encoded(b"*-1\r\n"),
+            RespVersion::Resp3 => self.write_nil(),
+        }
+    }
+
     fn write_map_header(&mut self, entry_count: usize) {
         match self.version {
             RespVersion::Resp2 => self.write_array_header(entry_count * 2),

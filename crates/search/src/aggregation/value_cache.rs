@@ -19,6 +19,8 @@ use vecgraft_state::catalog::IndexId;
 use vecgraft_state::reply_budget::RetainedCharge;
 
 pub(super) type ValueId = u32;
+/// An index, and the index of a field in its schema.
+type FieldId = (IndexId, usize);
 
 pub(super) const UNKNOWN_ID: ValueId = 0;
 const MISSING_ID: ValueId = 1;
@@ -28,7 +30,7 @@ const MAX_VALUE_BYTES: usize = 256;
 /// A column is freed after this long without a read. A dictionary that is full is replaced at this age.
 const CACHE_TIMEOUT: Duration = Duration::from_secs(600);
 
-static DICTIONARIES: LazyLock<Mutex<HashMap<(IndexId, usize), Weak<Dictionary>>>> =
+static DICTIONARIES: LazyLock<Mutex<HashMap<FieldId, Weak<Dictionary>>>> =
     LazyLock::new(Mutex::default);
 /// Owns the columns, each of which a segment refers to.
 static COLUMNS: Mutex<Vec<Arc<ValueColumn>>> = Mutex::new(Vec::new());

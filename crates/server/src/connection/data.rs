@@ -25,6 +25,20 @@ impl<B: Backend> Connection<B> {
             reports_position,
             options,
         });
+        let shape = match &read {
+            ReadCommand::Watch { keys } => match self.watches.add_keys(keys) {
+                Ok(result) => ReplyShape::Watch {
+                    reports_position,
+                    result,
+                },
+                Err(error) => {
+                    self.flush_reads().await?;
+                    self.write_reply(&vecgraft_model::Reply::Error(error));
+                    return Ok(());
+                }
+            },
+            _ => shape,
+        };
         self.execute_reads(ReadRequest {
             reads: [read].into(),
             encoded,

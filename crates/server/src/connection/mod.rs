@@ -13,6 +13,7 @@ mod session;
 mod socket;
 mod subscriptions;
 mod transaction;
+mod watch;
 
 use crate::backend::Backend;
 use crate::clients::Registration;
@@ -57,6 +58,7 @@ struct Connection<B: Backend> {
     /// Set between `MULTI` and `EXEC`.
     transaction: Option<QueuedTransaction>,
     subscriptions: Option<Subscriptions>,
+    watches: watch::Watches,
     /// Counts toward `--max-clients`.
     _permit: OwnedSemaphorePermit,
 }
@@ -112,6 +114,7 @@ impl<B: Backend> Connection<B> {
             is_request_unanswered: false,
             transaction: None,
             subscriptions: None,
+            watches: watch::Watches::default(),
             _permit: permit,
         })
     }
@@ -276,6 +279,7 @@ impl<B: Backend> Connection<B> {
         self.channel.external_bytes = request_bytes
             + transaction.map_or(0, QueuedTransaction::get_byte_count)
             + subscriptions.map_or(0, Subscriptions::get_memory_bytes)
+            + self.watches.get_memory_bytes()
             + self.request_parser.get_scratch_bytes();
     }
 
@@ -370,6 +374,14 @@ impl<B: Backend> Connection<B> {
             && !matches!(request, Ok(request) if request.required_role == Role::Unauthenticated)
         {
             return Some("NOAUTH Authentication required.");
+        }
+        if let Ok(Request {
+            command: Command::Data(DataCommand::Write(write)),
+            ..
+        }) = request
+            && matches!(write, vecgraft_model::WriteCommand::CheckUnchanged(_))
+        {
+            return Some("ERR unknown command '_UNCHANGED': use WATCH");
         }
         let is_allowed = !self.is_in_resp2_subscriber_mode()
             || matches!(

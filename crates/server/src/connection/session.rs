@@ -20,7 +20,7 @@ pub(super) fn create_stateless_reply(command: &SessionCommand) -> Option<Reply> 
         SessionCommand::Ping(Some(message)) | SessionCommand::Echo(message) => {
             Some(Reply::Bulk(message.clone()))
         }
-        SessionCommand::NoOperation => Some(Reply::OK),
+        SessionCommand::NoOperation | SessionCommand::Unwatch => Some(Reply::OK),
         _ => None,
     }
 }
@@ -40,6 +40,10 @@ impl<B: Backend> Connection<B> {
             }
             SessionCommand::Ping(_) | SessionCommand::Echo(_) | SessionCommand::NoOperation => {
                 create_stateless_reply(&command).expect("these commands are stateless")
+            }
+            SessionCommand::Unwatch => {
+                self.watches = Default::default();
+                Reply::OK
             }
             SessionCommand::Quit => {
                 self.write_reply(&Reply::OK);

@@ -6,7 +6,7 @@ use crate::backend::Backend;
 use crate::reply_shape::{ReplyShape, ReplySlot};
 use crate::requester::{EncodedCommands, ReadRequest};
 use bytes::Bytes;
-use vecgraft_model::{CommandError, DataCommand, Position, Reply, Transaction};
+use vecgraft_model::{CommandError, DataCommand, Position, ReadCommand, Reply, Transaction};
 use vecgraft_protocol::{Command, Request, RequestLimits, SessionCommand};
 
 /// Bounds the time for which one transaction occupies the pipeline.
@@ -116,6 +116,7 @@ impl<B: Backend> Connection<B> {
                 command: Command::Discard,
                 ..
             }) => {
+                self.watches = Default::default();
                 self.write_reply(&Reply::OK);
                 return Ok(());
             }
@@ -129,6 +130,12 @@ impl<B: Backend> Connection<B> {
                 command: Command::Multi,
                 ..
             }) => self.write_invalid("MULTI calls can not be nested"),
+            Ok(Request {
+                command: Command::Data(DataCommand::Read(ReadCommand::Watch { .. })),
+                ..
+            }) => {
+                self.write_invalid("WATCH inside MULTI is not allowed");
+            }
             request => {
                 match request.and_then(|request| transaction.queue_request(request, encoded)) {
                     Ok(()) => self.write_reply(&Reply::Status("QUEUED")),
@@ -151,11 +158,12 @@ impl<B: Backend> Connection<B> {
         transaction: QueuedTransaction,
         min_position: Option<Position>,
     ) -> Result<(), CloseReason> {
-        let byte_count = transaction.get_byte_count();
+        let watches = std::mem::take(&mut self.watches);
+        let byte_count = transaction.get_byte_count() + watches.get_memory_bytes();
         let QueuedTransaction {
-            commands,
-            encoded,
-            slots,
+            mut commands,
+            mut encoded,
+            mut slots,
             ..
         } = transaction;
         if transaction.is_aborted {
@@ -163,6 +171,14 @@ impl<B: Backend> Connection<B> {
             self.channel.replies.get_writer().write_error(message);
             return Ok(());
         }
+        let Some(guards) = watches.into_guards() else {
+            self.channel.replies.get_writer().write_nil_array();
+            return Ok(());
+        };
+        let (guards, encoded_guards): (Vec<_>, Vec<_>) = guards.into_iter().unzip();
+        slots.splice(..0, guards.iter().map(|_| ReplySlot::Guard));
+        commands.splice(..0, guards);
+        encoded.insert_many(0, encoded_guards);
         let shape = ReplyShape::Exec {
             reports_position: min_position.is_some(),
             slots,
