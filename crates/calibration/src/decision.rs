@@ -1,6 +1,8 @@
 //! Turns all measurements of a table into its next calibration.
 
+use crate::fine_codes::FineRecalls;
 use crate::frequent_queries::{has_nodes, select_frequent_queries};
+use crate::measurement::Measurement;
 use crate::probe::ProbeResult;
 use crate::query_window::QueryWindow;
 use crate::selection::Evidence;
@@ -30,28 +32,60 @@ impl TableEvidence<'_> {
         let current_queries = current.map_or(&[][..], |current| &current.frequent_queries);
         let frequent_queries =
             select_frequent_queries(self.windows, current_queries, self.target_recall);
-        let mut efforts: [[KindEffort; 2]; 2] = Default::default();
-        for (count_index, &neighbor_count) in MEASURED_NEIGHBOR_COUNTS.iter().enumerate() {
-            for is_filtered in [false, true] {
-                let kind = SearchKind::new(is_filtered, neighbor_count);
-                let mut effort = (self.collect_evidence(kind, &frequent_queries, shared))
-                    .select_effort(current.map(|current| current.get_effort(kind)))?;
-                if is_filtered && usize::from(effort.query_count) < MIN_MEASUREMENT_COUNT {
-                    effort.levels = effort.levels.raise_to(efforts[0][count_index].levels);
-                }
-                efforts[usize::from(is_filtered)][count_index] = effort;
-            }
-        }
+        let select_efforts =
+            |fine_recalls| self.select_efforts(current, shared, &frequent_queries, fine_recalls);
+        let is_in_use = (shared.or(current)).is_some_and(|calibration| calibration.uses_fine_codes);
+        let fine_recalls = FineRecalls::estimate_recalls(&self.stored, self.windows);
+        let allows_fine_codes = match (&fine_recalls, shared) {
+            (Some(recalls), None) => recalls.allows_target(self.target_recall, is_in_use),
+            // A new primary keeps them in use until it has measured them.
+            _ => is_in_use,
+        };
+        let fine_efforts = (allows_fine_codes.then(|| select_efforts(fine_recalls.as_ref())))
+            .flatten()
+            .filter(|efforts| {
+                (efforts.as_flattened().iter()).all(|effort| effort.levels.beam < EXACT_LEVEL)
+            });
+        let uses_fine_codes = fine_efforts.is_some();
+        let efforts = fine_efforts.or_else(|| select_efforts(None))?;
         let is_unchanged = current.is_some_and(|current| {
             let mut pairs = (current.efforts.as_flattened().iter()).zip(efforts.as_flattened());
             current.frequent_queries == frequent_queries
+                && current.uses_fine_codes == uses_fine_codes
                 && pairs.all(|(old, new)| is_equivalent(old, new))
         });
         (!is_unchanged).then_some(Calibration {
             table_id: self.table_id,
             efforts,
             frequent_queries,
+            uses_fine_codes,
         })
+    }
+
+    fn select_efforts(
+        &self,
+        current: Option<&Calibration>,
+        shared: Option<&Calibration>,
+        frequent_queries: &[FrequentQuery],
+        fine_recalls: Option<&FineRecalls>,
+    ) -> Option<[[KindEffort; 2]; 2]> {
+        let mut efforts: [[KindEffort; 2]; 2] = Default::default();
+        for (count_index, &neighbor_count) in MEASURED_NEIGHBOR_COUNTS.iter().enumerate() {
+            for is_filtered in [false, true] {
+                let kind = SearchKind::new(is_filtered, neighbor_count);
+                let fine_miss_rate = fine_recalls.map_or(0.0, |recalls| {
+                    recalls.get_miss_rate(is_filtered, count_index)
+                });
+                let mut effort =
+                    (self.collect_evidence(kind, frequent_queries, shared, fine_miss_rate))
+                        .select_effort(current.map(|current| current.get_effort(kind)))?;
+                if is_filtered && usize::from(effort.query_count) < MIN_MEASUREMENT_COUNT {
+                    effort.levels = effort.levels.raise_to(efforts[0][count_index].levels);
+                }
+                efforts[usize::from(is_filtered)][count_index] = effort;
+            }
+        }
+        Some(efforts)
     }
 
     fn collect_evidence(
@@ -59,13 +93,18 @@ impl TableEvidence<'_> {
         kind: SearchKind,
         frequent_queries: &[FrequentQuery],
         shared: Option<&Calibration>,
+        fine_miss_rate: f32,
     ) -> Evidence<'_> {
         let (window, index) = (
             &self.windows[usize::from(kind.is_filtered)],
             kind.count_index,
         );
+        let get_measurement = |result: &ProbeResult| Measurement {
+            fine_miss_rate,
+            ..result.measurements[index]
+        };
         let traffic = window.list_traffic().into_iter().map(|(result, weight)| {
-            let mut measurement = result.measurements[index];
+            let mut measurement = get_measurement(result);
             if has_nodes(frequent_queries, result.vector_hash, &result.missed_nodes) {
                 measurement.miss_counts = Default::default();
             }
@@ -76,10 +115,10 @@ impl TableEvidence<'_> {
             stored: self
                 .stored
                 .iter()
-                .map(|result| (result.measurements[index], &result.sketch))
+                .map(|result| (get_measurement(result), &result.sketch))
                 .collect(),
             queries: (window.list_distinct_results())
-                .map(|result| (result.measurements[index], &result.sketch))
+                .map(|result| (get_measurement(result), &result.sketch))
                 .collect(),
             traffic: traffic.collect(),
             precedes_mass_delete: self.precedes_mass_delete,

@@ -9,11 +9,14 @@
 //! 2. A hard topic gets an effort of its own (`topics`), and so do the farthest queries (`far_queries`).
 //! 3. A budget rises, which costs only the searches that reach it, or else the beam (`selection`).
 //!
+//! It also decides whether the distances of a field with `COMPRESSION` come from its `fine_codes`.
+//!
 //! The result travels in the stream, so every node turns a request into the same effort.
 
 mod calibrator;
 mod decision;
 mod far_queries;
+mod fine_codes;
 mod frequent_queries;
 mod groups;
 mod measurement;

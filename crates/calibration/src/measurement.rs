@@ -24,6 +24,8 @@ pub(crate) struct Measurement {
     pub distance: f32,
     /// Those that the query gets as a member of hard topics, or as a far one.
     pub local_levels: EffortLevels,
+    /// What fine codes miss in addition, at any effort.
+    pub fine_miss_rate: f32,
 }
 
 impl Measurement {
@@ -33,6 +35,7 @@ impl Measurement {
             neighbor_count: neighbor_count as u8,
             distance,
             local_levels: EffortLevels::default(),
+            fine_miss_rate: 0.0,
         }
     }
 
@@ -40,11 +43,12 @@ impl Measurement {
     pub fn get_miss_rate(&self, levels: EffortLevels) -> f64 {
         let levels = levels.raise_to(self.local_levels);
         if levels.beam >= EXACT_LEVEL {
-            return 0.0;
+            return self.fine_miss_rate.into();
         }
         let miss_counts = (self.miss_counts.iter().zip(levels.to_array()))
             .map(|(counts, level)| counts[usize::from(level.min(EXACT_LEVEL))]);
         f64::from(miss_counts.fold(0, u8::max)) / f64::from(self.neighbor_count)
+            + f64::from(self.fine_miss_rate)
     }
 }
 
@@ -66,6 +70,11 @@ impl RecallEstimate {
     ) -> Self {
         let miss_rates = measurements
             .map(|(measurement, weight)| (measurement.get_miss_rate(levels), weight as f64));
+        Self::from_miss_rates(miss_rates)
+    }
+
+    /// Takes pairs of a miss rate and its weight.
+    pub fn from_miss_rates(miss_rates: impl Iterator<Item = (f64, f64)> + Clone) -> Self {
         let total_weight: f64 = miss_rates.clone().map(|(_, weight)| weight).sum();
         let weighted_sum: f64 = miss_rates.clone().map(|(rate, weight)| rate * weight).sum();
         let mean = weighted_sum / total_weight;

@@ -3,8 +3,9 @@
 //! The ground truth is a scan of codes, which follows no link. It is computed for each measurement and
 //! then dropped, so later writes cannot invalidate it.
 
+use crate::fine_codes::{FineMissRates, measure_fine_misses};
 use crate::measurement::{Measurement, WIDEST_LEVELS};
-use vecgraft_graph::{Graph, Neighbor, SearchQuery, SearchScratch};
+use vecgraft_graph::{FineDistances, Graph, Neighbor, SearchQuery, SearchScratch};
 use vecgraft_model::{Filter, KnnClause, NodeId, Projection, SearchRequest, SearchResponse};
 use vecgraft_search::{ExecuteReads, SearchContext};
 use vecgraft_state::Store;
@@ -21,6 +22,8 @@ pub(crate) struct ProbeResult {
     pub measurements: [Measurement; 2],
     /// The true neighbors that any of the searches has missed. Sorted and distinct.
     pub missed_nodes: Vec<NodeId>,
+    /// `None` without fine codes. The searches above use exact distances.
+    pub fine_miss_rates: Option<FineMissRates>,
     pub vector_hash: u64,
     pub sketch: QuerySketch,
 }
@@ -76,6 +79,8 @@ impl Prober<'_> {
         Some(ProbeResult {
             measurements,
             missed_nodes: query.missed_nodes,
+            fine_miss_rates: FineDistances::new(self.graph, None, vector)
+                .and_then(|distances| measure_fine_misses(&distances, &truth)),
             vector_hash: compute_vector_hash(vector),
             sketch: QuerySketch::from_vector(&self.table.options, vector),
         })

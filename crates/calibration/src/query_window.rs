@@ -166,6 +166,7 @@ mod tests {
         while window.measure_due_query(GraphVersion { digest, counts }, |query| {
             measurement_count += 1;
             Some(ProbeResult {
+                fine_miss_rates: None,
                 measurements: [Measurement::without_misses(10, query.len() as f32); 2],
                 missed_nodes: Vec::new(),
                 vector_hash: 0,

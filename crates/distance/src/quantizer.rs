@@ -99,6 +99,12 @@ impl Quantizer {
         self.shape
     }
 
+    /// Returns the metric, the center and the matrix.
+    #[inline(always)]
+    pub(crate) fn get_projection(&self) -> (Metric, &[f32], &[MatrixBlock]) {
+        (self.metric, &self.center, &self.blocks)
+    }
+
     pub fn get_matrix_bytes(&self) -> usize {
         size_of_val(&self.blocks[..])
     }

@@ -91,6 +91,7 @@ fn create_definition() -> IndexDefinition {
             target_recall: 1.0,
             m: None,
             ef_construction: None,
+            compression: None,
             ef_runtime: None,
         }),
     ];

@@ -3,7 +3,7 @@
 //! Invariant: a delta is decoded and checked in full before anything is written.
 
 use crate::code_digests::{CodeDigests, hash_code};
-use crate::codes::CodeTable;
+use crate::codes::{CodeTable, visit_used_vectors};
 use crate::delta::{CodeChange, Delta, Preamble};
 use crate::graph::View;
 use crate::header::decode_versioned;
@@ -156,13 +156,17 @@ impl Graph {
         self.apply_cell_changes(deltas, &view);
         recode_steps
             .retain(|step| (view.list_code_tables()).any(|codes| Arc::ptr_eq(codes, &step.codes)));
-        // The steps of one table cover distinct slots.
-        recode_steps
-            .into_par_iter()
-            .for_each(|step| match step.bytes {
-                Some(bytes) => step.codes.import_codes(step.slots, bytes),
-                None => step.codes.encode_slots(step.slots, &self.rows, vectors),
+        // The steps of one table cover distinct slots, but two tables share the fine codes.
+        for steps in recode_steps.chunk_by(|left, right| Arc::ptr_eq(&left.codes, &right.codes)) {
+            steps.par_iter().for_each(|step| match step.bytes {
+                Some(bytes) => self.import_slots(&step.codes, step.slots.clone(), 0, bytes),
+                None => {
+                    visit_used_vectors(step.slots.clone(), &self.rows, vectors, |node, vector| {
+                        step.codes.set_codes(node, vector)
+                    })
+                }
             });
+        }
         if let Some(delta) = deltas.last() {
             self.store_code_digests(delta.get_code_digests());
         }
@@ -176,7 +180,9 @@ impl Graph {
     pub(crate) fn reserve_slots(&self, view: &View) {
         let slot_count = view.header.counts.slot_count;
         self.rows.reserve_slots(slot_count);
-        view.list_code_tables()
-            .for_each(|codes| codes.reserve_slots(slot_count));
+        for codes in view.list_code_tables() {
+            codes.reserve_slots(slot_count);
+            (self.fine_table.iter()).for_each(|fine_table| fine_table.reserve_slots(slot_count));
+        }
     }
 }

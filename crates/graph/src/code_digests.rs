@@ -148,8 +148,9 @@ impl Graph {
         starts.map(hash_task).reduce(|| 0, u64::wrapping_add)
     }
 
-    /// Compares every code with the digests of the last delta or header.
+    /// Compares every code with the digests of the last delta or header, and checks the fine codes.
     pub fn verify_codes(&self) -> Result<(), GraphError> {
+        self.verify_fine_codes()?;
         match self.load_code_digests() {
             Some(expected) => self.compute_code_digests().compare_digests(expected),
             None => Ok(()),
@@ -196,14 +197,14 @@ impl PlannedGraph<'_> {
                             .chain(inserted_nodes.map(|node| (node, true)))
                             .filter(|(node, _)| slots.contains(node))
                             .collect();
-                    (slots.zip(recoded_bytes.chunks(codes.get_code_bytes())))
+                    (slots.zip(recoded_bytes.chunks(codes.get_slot_bytes())))
                         .filter(|(node, _)| {
                             new_uses
                                 .get(node)
                                 .copied()
                                 .unwrap_or_else(|| is_used(*node))
                         })
-                        .map(|(node, code)| hash_code_bytes(node, code))
+                        .map(|(node, code)| hash_code_bytes(node, &code[..codes.get_code_bytes()]))
                         .fold(0, u64::wrapping_add)
                 });
         (digests.add_digests(insert_digests))

@@ -7,7 +7,8 @@ use crate::{GraphError, VectorSource};
 use rayon::prelude::*;
 use std::cell::RefCell;
 use std::ops::Range;
-use vecgraft_distance::{CodeLine, CodeQuery, EncodeScratch, Measure, Quantizer};
+use std::sync::Arc;
+use vecgraft_distance::{CodeLine, CodeQuery, EncodeScratch, FineQuantizer, Measure, Quantizer};
 use vecgraft_memory::AtomicTable;
 use vecgraft_model::NodeId;
 
@@ -32,6 +33,9 @@ pub struct CodeTable {
     lines: AtomicTable<CodeLine>,
     /// Estimates squared Euclidean distances from the zero vector.
     pub origin_query: CodeQuery,
+    pub fine_quantizer: Option<Arc<FineQuantizer>>,
+    /// 0 without a `fine_quantizer`.
+    pub fine_row_bytes: usize,
 }
 
 impl CodeTable {
@@ -48,6 +52,9 @@ impl CodeTable {
         quantizer.prepare_query(&origin, Measure::L2, scratch, &mut origin_query);
         Ok(Self {
             origin_query,
+            fine_quantizer: (config.compression)
+                .map(|compression| Arc::new(FineQuantizer::new(&quantizer, compression))),
+            fine_row_bytes: config.get_fine_row_bytes(),
             missed_center: quantizer.measure_missed_center(),
             quantizer_hash: hash_value(&quantizer),
             lines: AtomicTable::new(quantizer.get_line_count()),
@@ -121,9 +128,9 @@ impl CodeTable {
         (self.lines).export_bytes(slots.start as usize..slots.end as usize, output);
     }
 
-    /// Fails unless `bytes` has the length of the codes of `slots`.
+    /// Fails unless `bytes` has the length of the slot bytes of `slots`.
     pub fn check_byte_count(&self, slots: &Range<u32>, bytes: &[u8]) -> Result<(), GraphError> {
-        let (byte_count, code_bytes) = (bytes.len(), self.get_code_bytes());
+        let (byte_count, code_bytes) = (bytes.len(), self.get_slot_bytes());
         match byte_count == slots.len() * code_bytes {
             true => Ok(()),
             false => Err(GraphError::from_malformed(format!(
@@ -132,7 +139,7 @@ impl CodeTable {
         }
     }
 
-    /// Overwrites the codes of `slots`. `bytes` must have passed `check_byte_count`.
+    /// Overwrites the codes of `slots`. Panics unless `bytes` has their length.
     pub fn import_codes(&self, slots: Range<u32>, bytes: &[u8]) {
         self.reserve_slots(slots.end);
         (self.lines).import_bytes(slots.start as usize..slots.end as usize, bytes);
@@ -153,22 +160,23 @@ impl CodeTable {
         ENCODE_SCRATCH
             .with_borrow_mut(|scratch| self.quantizer.encode_vectors(vectors, scratch, get_code));
     }
+}
 
-    /// Computes the codes of the live and dead slots in `slots`, in parallel.
-    pub fn encode_slots(&self, slots: Range<u32>, rows: &Rows, vectors: &dyn VectorSource) {
-        let end = slots.end;
-        slots
-            .into_par_iter()
-            .step_by(TASK_SLOT_COUNT)
-            .for_each(|start| {
-                let task_slots = (start..end).take(TASK_SLOT_COUNT);
-                let nodes: Vec<NodeId> = task_slots
-                    .filter(|&node| rows.get_state(node) != FREE)
-                    .map(NodeId)
-                    .collect();
-                vectors.visit_vectors(&nodes, &mut Vec::new(), &mut |index, vector| {
-                    self.set_codes(nodes[index], vector)
-                });
-            });
-    }
+/// Calls `visit` with the vector of each live and dead slot in `slots`, in parallel.
+pub fn visit_used_vectors(
+    slots: Range<u32>,
+    rows: &Rows,
+    vectors: &dyn VectorSource,
+    visit: impl Fn(NodeId, &[u8]) + Sync,
+) {
+    let end = slots.end;
+    let starts = slots.into_par_iter().step_by(TASK_SLOT_COUNT);
+    starts.for_each(|start| {
+        let task_slots = (start..end).take(TASK_SLOT_COUNT);
+        let used_slots = task_slots.filter(|&node| rows.get_state(node) != FREE);
+        let nodes = Vec::from_iter(used_slots.map(NodeId));
+        vectors.visit_vectors(&nodes, &mut Vec::new(), &mut |index, vector| {
+            visit(nodes[index], vector)
+        });
+    });
 }

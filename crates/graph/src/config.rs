@@ -1,7 +1,7 @@
 //! The fixed parameters of a graph, derived from the options of its vector field.
 
 use vecgraft_distance::Measure;
-use vecgraft_model::{Metric, VectorAlgorithm, VectorFormat, VectorOptions};
+use vecgraft_model::{Compression, Metric, VectorAlgorithm, VectorFormat, VectorOptions};
 
 /// Link words that fill one cache line.
 pub const LINE_WORD_COUNT: usize = 16;
@@ -20,6 +20,7 @@ pub struct Config {
     /// Link words per slot, including the ring link and the pinned link. It is 0 in a flat graph.
     pub row_width: usize,
     pub insert_beam_width: usize,
+    pub compression: Option<Compression>,
 }
 
 impl Config {
@@ -40,6 +41,8 @@ impl Config {
             },
             insert_beam_width: (options.ef_construction.unwrap_or(0) as usize)
                 .clamp(DEFAULT_INSERT_BEAM_WIDTH, MAX_INSERT_BEAM_WIDTH),
+            compression: (options.compression)
+                .filter(|_| options.algorithm == VectorAlgorithm::Graph),
         }
     }
 

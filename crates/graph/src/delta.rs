@@ -52,6 +52,11 @@ impl Preamble {
                 "slot_count {new_count} is below the current {old_count}"
             )));
         }
+        let changes_codes =
+            self.quantizer_change.is_some() || view.find_recoded_slots(&self.header).is_some();
+        if changes_codes && config.compression.is_some() {
+            view.norm_bands = Arc::default();
+        }
         view.header = self.header;
         if let Some(entry_points) = &self.entry_points {
             view.entry_points = entry_points.as_slice().into();
@@ -75,7 +80,7 @@ impl Preamble {
 pub struct CodeChange<'a> {
     /// The digests after the delta. `None` if no other node follows the graph.
     pub digests: Option<CodeDigests>,
-    /// The replacement codes of the slots that the recode cursor passes.
+    /// The replacement code, and the fine code if there is one, of each slot that the recode cursor passes.
     #[serde(serialize_with = "serialize_byte_string")]
     pub recoded_bytes: &'a [u8],
 }

@@ -3,13 +3,14 @@
 use crate::CellMembers;
 use crate::cells::table::{CellTable, CellView};
 use crate::code_digests::CodeDigests;
-use crate::codes::CodeTable;
+use crate::codes::{CodeTable, visit_used_vectors};
 use crate::config::Config;
+use crate::fine::FineTable;
 use crate::header::{Header, hash_value};
 use crate::norm_bands::{NormBands, read_norms};
 use crate::plan::BackgroundWork;
 use crate::rows::{FREE, Rows};
-use crate::{GraphVersion, SlotCounts, SlotState, VectorSource};
+use crate::{FineDistances, GraphVersion, PinnedGraph, SlotCounts, SlotState, VectorSource};
 use arc_swap::ArcSwap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -24,6 +25,7 @@ pub(crate) const SAMPLED_POINT_COUNT: usize = 256;
 pub struct Graph {
     pub(crate) config: Config,
     pub(crate) rows: Rows,
+    pub(crate) fine_table: Option<Arc<FineTable>>,
     pub(crate) cells: CellTable,
     pub(crate) cell_members: OnceLock<Arc<CellMembers>>,
     pub(crate) view: ArcSwap<View>,
@@ -40,7 +42,8 @@ pub(crate) struct View {
     pub header: Header,
     /// The sampled points, followed by the norm points.
     pub entry_points: Arc<[u32]>,
-    /// Caches `load_norm_bands`, by `is_pinned`. It is replaced together with `entry_points`.
+    /// Caches `load_norm_bands`, by `is_pinned`. It is replaced together with `entry_points`, and
+    /// with their fine codes.
     pub norm_bands: Arc<[OnceLock<Arc<NormBands>>; 2]>,
     /// Absent while the graph is small, or if no quantizer is accurate enough.
     pub codes: Option<Arc<CodeTable>>,
@@ -86,6 +89,7 @@ impl Graph {
         Self {
             config,
             rows: Rows::new(config.row_width),
+            fine_table: FineTable::new(&config).map(Arc::new),
             cells: CellTable::default(),
             cell_members: OnceLock::new(),
             view: ArcSwap::default(),
@@ -95,20 +99,22 @@ impl Graph {
         }
     }
 
-    /// The first call for a list of entry points reads their vectors. Pinned searches must agree on
-    /// all nodes, so they use no result of another caller, whose source may give later vectors.
+    /// The first call for a list of entry points reads their fine codes or vectors. Pinned searches must
+    /// agree on all nodes, so they use no result of another caller, whose source may give later vectors.
     pub(crate) fn load_norm_bands(
         &self,
         view: &View,
-        is_pinned: bool,
+        pinned: Option<&PinnedGraph>,
         vectors: &dyn VectorSource,
     ) -> Arc<NormBands> {
-        let cache = &view.norm_bands[usize::from(is_pinned)];
+        let cache = &view.norm_bands[usize::from(pinned.is_some())];
         if let Some(bands) = cache.get() {
             return bands.clone();
         }
         // A read can suspend a search, so it must not happen within `get_or_init`.
-        let norms = read_norms(self.config.format, &view.entry_points, vectors);
+        let nodes = Vec::from_iter(view.entry_points.iter().copied().map(NodeId));
+        let norms = (pinned.and_then(|pinned| FineDistances::measure_norms(self, pinned, &nodes)))
+            .unwrap_or_else(|| read_norms(self.config.format, &view.entry_points, vectors));
         let bands = Arc::new(NormBands::new(view.get_sampled_points().len(), norms));
         if !vectors.has_failed() {
             cache.get_or_init(|| bands.clone());
@@ -166,9 +172,13 @@ impl Graph {
             .list_code_tables()
             .map(|codes| codes.get_code_bytes())
             .sum();
-        let slot_bytes = self.config.row_width * size_of::<u32>() + size_of::<u8>() + code_bytes;
+        let fine_bytes = usize::from(code_bytes > 0) * self.config.get_fine_row_bytes();
+        let slot_bytes =
+            self.config.row_width * size_of::<u32>() + size_of::<u8>() + code_bytes + fine_bytes;
         // A quantizer's matrix has a row of one byte for each element for each 4 bits of a code.
-        let matrix_bytes = 2 * code_bytes * self.config.format.dimension as usize;
+        // Fine codes also need it transposed.
+        let matrix_count = 1 + usize::from(fine_bytes > 0);
+        let matrix_bytes = matrix_count * 2 * code_bytes * self.config.format.dimension as usize;
         let slot_count = view.header.counts.slot_count;
         let cell_bytes = (self.get_cell_members())
             .map_or(0, |members| members.get_memory_bytes(slot_count))
@@ -193,16 +203,26 @@ impl Graph {
     /// Computes the codes of the consecutive vectors of the slots from `first_node`, on this thread.
     /// Unlike `set_code` it is for a load or a redo, whose code digests cover these vectors already.
     pub fn set_codes(&self, first_node: NodeId, vectors: &[u8]) {
-        for codes in self.view.load().list_code_tables() {
+        let view = self.view.load();
+        for codes in view.list_code_tables() {
             codes.set_codes(first_node, vectors);
+        }
+        if let Some(fine_table) = &self.fine_table {
+            let vectors = vectors.chunks(self.config.format.get_byte_count());
+            for (node, vector) in (first_node.0..).zip(vectors) {
+                fine_table.set_row(&view, node, vector);
+            }
         }
     }
 
     /// Computes the codes of all live and dead slots in parallel.
     pub fn compute_codes(&self, vectors: &dyn VectorSource) {
         let view = self.view.load_full();
-        for codes in view.list_code_tables() {
-            codes.encode_slots(0..view.header.counts.slot_count, &self.rows, vectors);
+        if view.list_code_tables().next().is_some() {
+            let slots = 0..view.header.counts.slot_count;
+            visit_used_vectors(slots, &self.rows, vectors, |node, vector| {
+                self.set_codes(node, vector)
+            });
         }
     }
 }

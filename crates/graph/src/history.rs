@@ -9,6 +9,7 @@
 use crate::cells::CellId;
 use crate::codes::CodeTable;
 use crate::delta::Delta;
+use crate::fine::ReplacedSlots;
 use crate::graph::View;
 use crate::old_links::OldLinks;
 use crate::row_edits::map_node_ranges;
@@ -45,6 +46,8 @@ struct Step {
     /// The slots that later records can overwrite, and their codes under the preceding view.
     freed_nodes: Vec<u32>,
     freed_codes: Vec<CodeLine>,
+    /// Empty without fine codes.
+    replaced_slots: ReplacedSlots,
     next_version: Arc<GraphVersion>,
     _charge: ByteCharge,
 }
@@ -89,6 +92,12 @@ impl GraphVersion {
 
     pub fn get_counts(&self) -> SlotCounts {
         self.view.header.counts
+    }
+
+    /// Lists the fine codes that each later delta has replaced, oldest first.
+    pub(crate) fn list_replaced_slots(&self) -> impl Iterator<Item = &ReplacedSlots> {
+        std::iter::successors(self.get_step(), |step| step.next_version.get_step())
+            .map(|step| &step.replaced_slots)
     }
 
     /// Lists the slots that the next delta has freed.
@@ -180,6 +189,9 @@ impl Graph {
             (freed_nodes.iter())
                 .for_each(|&node| freed_codes.extend_from_slice(codes.get_code(node)));
         }
+        let replaced_slots = (self.fine_table.as_ref()).map_or_else(Default::default, |table| {
+            ReplacedSlots::copy_slots(table, &version.view, &delta.preamble.header, &freed_nodes)
+        });
         let moved_nodes = (delta.cell_changes.assignments.iter().map(|&(node, _)| node))
             .chain(old_states.iter().map(|&(node, _)| node))
             .filter(|&node| self.rows.is_live(node) && self.get_cell_members().is_some());
@@ -189,7 +201,8 @@ impl Graph {
             + size_of_val(&old_states[..])
             + size_of_val(&old_cells[..])
             + size_of_val(&freed_nodes[..])
-            + size_of_val(&freed_codes[..]);
+            + size_of_val(&freed_codes[..])
+            + replaced_slots.get_memory_bytes();
         bytes.0.fetch_add(byte_count, Relaxed);
         let step = Step {
             old_links,
@@ -197,6 +210,7 @@ impl Graph {
             old_cells,
             freed_nodes,
             freed_codes,
+            replaced_slots,
             next_version: GraphVersion::new(next_view),
             _charge: ByteCharge(bytes.clone(), byte_count),
         };
@@ -261,7 +275,7 @@ impl PinnedGraph {
         &self.graph
     }
 
-    pub fn get_version(&self) -> &GraphVersion {
+    pub fn get_version(&self) -> &Arc<GraphVersion> {
         &self.version
     }
 

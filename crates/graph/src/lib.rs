@@ -16,6 +16,7 @@ mod codes;
 mod config;
 mod delta;
 mod error;
+mod fine;
 mod graph;
 mod header;
 mod history;
@@ -32,6 +33,7 @@ mod verify;
 
 pub use cells::members::CellMembers;
 pub use error::GraphError;
+pub use fine::{FineDistances, count_fine_row_bytes};
 pub use graph::Graph;
 pub use header::SlotCounts;
 pub use history::{GraphVersion, HistoryBytes, PinnedGraph};

@@ -23,6 +23,7 @@ const WORD_BYTES: usize = size_of::<u32>();
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CodeSection {
     pub quantizer_hash: u64,
+    /// With `COMPRESSION`, that of a code and its fine code.
     pub code_bytes: u32,
     /// The slots below this bound have codes.
     pub slot_count: u32,
@@ -145,7 +146,7 @@ impl Graph {
         let describe_table = |(codes, slot_count): (&Option<Arc<CodeTable>>, u32)| {
             codes.as_ref().map(|codes| CodeSection {
                 quantizer_hash: codes.quantizer_hash,
-                code_bytes: codes.get_code_bytes() as u32,
+                code_bytes: codes.get_slot_bytes() as u32,
                 slot_count,
             })
         };
@@ -162,7 +163,7 @@ impl Graph {
         let view = self.view.load_full();
         let mut tables = view.list_code_tables();
         if let Some(codes) = tables.find(|codes| codes.quantizer_hash == quantizer_hash) {
-            codes.export_codes(slots, output);
+            self.export_slots(codes, slots, output);
         }
     }
 
@@ -186,7 +187,11 @@ impl Graph {
             )));
         };
         codes.check_byte_count(&slots, bytes)?;
-        codes.import_codes(slots, bytes);
+        let first_row_slot = match view.next_codes.is_some() && !is_replacement {
+            true => view.header.training.recode_cursor,
+            false => 0,
+        };
+        self.import_slots(codes, slots, first_row_slot, bytes);
         Ok(())
     }
 }

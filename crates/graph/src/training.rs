@@ -106,11 +106,13 @@ pub struct TrainingOutcome {
 }
 
 impl TrainingOutcome {
-    /// Returns the length of a code in the code table that this outcome adds, or 0.
-    pub fn get_code_bytes(&self) -> usize {
+    /// Returns the bytes that this outcome adds to each slot of `graph`.
+    pub fn get_slot_bytes(&self, graph: &Graph) -> usize {
         match &self.change {
             Some(QuantizerChange::Begin(quantizer)) => {
+                let fine_row_bytes = graph.config.get_fine_row_bytes();
                 quantizer.get_line_count() * size_of::<CodeLine>()
+                    + usize::from(!graph.has_fine_codes()) * fine_row_bytes
             }
             _ => 0,
         }

@@ -87,4 +87,5 @@ pub struct VectorFieldInfo {
     pub search_effort: Option<u32>,
     pub measured_recall: Option<f32>,
     pub measured_recall_at_100: Option<f32>,
+    pub uses_fine_codes: bool,
 }

@@ -53,6 +53,23 @@ pub enum VectorAlgorithm {
     Flat,
 }
 
+/// The size of the fine codes from which a field's distances come.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+pub enum Compression {
+    Sq4,
+    Sq8,
+}
+
+impl Compression {
+    /// Returns the bits for each dimension.
+    pub fn get_bit_count(self) -> usize {
+        match self {
+            Self::Sq4 => 4,
+            Self::Sq8 => 8,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct VectorOptions {
     pub algorithm: VectorAlgorithm,
@@ -65,6 +82,8 @@ pub struct VectorOptions {
     pub ef_construction: Option<u32>,
     /// `EF_RUNTIME`, if given: a floor for the calibrated search effort.
     pub ef_runtime: Option<u32>,
+    /// `COMPRESSION`, if given. A `FLAT` field ignores it.
+    pub compression: Option<Compression>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ use std::ops::{Add, Range, Sub};
 use vecgraft_filter::growth::{
     TermCounter, VALUE_BYTES, bound_term_bytes, estimate_segment_bytes, has_terms,
 };
+use vecgraft_graph::count_fine_row_bytes;
 use vecgraft_model::{FieldDefinition, FieldKind, TableId, VectorAlgorithm};
 use vecgraft_state::catalog::{IndexEntry, IndexId};
 use vecgraft_state::decoded_document::DecodedDocument;
@@ -195,6 +196,7 @@ impl BatchPlan<'_> {
                     charge.record_bytes += vector_bytes + NODE_BYTES + LINK_EDIT_BYTES * has_links;
                     charge.growth_bytes += SLOT_MEMORY_BYTES
                         + GRAPH_MEMORY_BYTES * has_links
+                        + count_fine_row_bytes(options)
                         + vector_bytes * usize::from(!self.storage.stores_on_disk(vector_bytes));
                     if !copied_field_indexes.contains(&field_index) {
                         copied_field_indexes.push(field_index);

@@ -148,8 +148,9 @@ impl Job {
 
     /// Returns the size of the code table that the outcome adds, or `None` while the training runs.
     fn count_code_bytes(&self) -> Option<u64> {
-        let slot_count = self.graph.upgrade()?.get_counts().slot_count;
-        Some(u64::from(slot_count) * self.outcome.get()?.get_code_bytes() as u64)
+        let graph = self.graph.upgrade()?;
+        let slot_bytes = self.outcome.get()?.get_slot_bytes(&graph);
+        Some(u64::from(graph.get_counts().slot_count) * slot_bytes as u64)
     }
 }
 

@@ -68,7 +68,7 @@ pub struct SearchContext {
     pub fixed_levels: Option<EffortLevels>,
     /// The estimate by which the last filtered `KNN` search chose between a traversal and a scan.
     pub estimated_match_count: Option<f64>,
-    /// Whether the searches are left out of `list_work_totals`.
+    /// Whether the searches are left out of `list_work_totals`, and use no fine codes.
     is_internal: bool,
     graph_scratch: SearchScratch,
     exact_query: ExactQuery,
@@ -172,7 +172,10 @@ fn search_at_pin(
     let pinned_index = (pinned_indexes.iter())
         .find(|pinned| pinned.id == index.id)
         .filter(|_| request.has_vector_clause());
-    let plan = SearchPlan::create_plan(store, undo, catalog, index, pinned_index, request)?;
+    let mut plan = SearchPlan::create_plan(store, undo, catalog, index, pinned_index, request)?;
+    if !context.is_internal {
+        plan.bind_fine_codes(pinned_index);
+    }
     let mut attempt = Attempt { spare_factor: 0 };
     loop {
         let mut search = Search {

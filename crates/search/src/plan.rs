@@ -9,11 +9,12 @@ use smallvec::SmallVec;
 use std::sync::Arc;
 use vecgraft_distance::convert_to_score;
 use vecgraft_filter::{CompiledFilter, Expansions, FilterIndex, find_field_index};
+use vecgraft_graph::FineDistances;
 use vecgraft_model::*;
 use vecgraft_state::catalog::{Catalog, IndexEntry, IndexId};
 use vecgraft_state::effort::EffortModel;
 use vecgraft_state::pin::{ReadError, UndoReader};
-use vecgraft_state::pinned_index::PinnedIndex;
+use vecgraft_state::pinned_index::{PinnedIndex, PinnedTable};
 use vecgraft_state::reply_budget::ReplyCharge;
 use vecgraft_state::store::{State, Store};
 use vecgraft_state::table::Table;
@@ -29,6 +30,8 @@ pub(crate) struct VectorClause {
     /// The `AS` name of the distance.
     pub score_alias: Option<Bytes>,
     pub effort_model: EffortModel,
+    /// Set if these replace the exact distances.
+    pub fine_distances: Option<FineDistances>,
 }
 
 impl VectorClause {
@@ -144,6 +147,21 @@ impl SearchPlan {
             (plan.filter).exclude_expired(definition, catalog.expired_times.list_ranges());
         }
         Ok(plan)
+    }
+
+    /// Makes each clause take its distances from fine codes, if calibration allows that.
+    pub fn bind_fine_codes(&mut self, pinned_index: Option<&PinnedIndex>) {
+        for clause in (self.clauses.iter_mut()).filter(|own| own.effort_model.uses_fine_codes()) {
+            let (table, vector) = (&clause.table, &clause.vector);
+            clause.fine_distances = match pinned_index.and_then(|index| index.find_table(table.id))
+            {
+                Some(PinnedTable { graph, .. }) => {
+                    FineDistances::new(graph.get_graph(), Some(graph), vector)
+                }
+                None => (table.graph.load().as_ref())
+                    .and_then(|graph| FineDistances::new(graph, None, vector)),
+            };
+        }
     }
 
     /// Finds the plan's index in a later state.
@@ -280,5 +298,6 @@ fn bind_clause(
         vector: vector.clone(),
         score_alias: score_alias.clone(),
         effort_model: state.get_effort_model(table),
+        fine_distances: None,
     })
 }

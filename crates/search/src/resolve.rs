@@ -8,6 +8,7 @@
 use crate::changed_rows::is_member;
 use crate::order::compute_sort_key;
 use crate::selection::Selection;
+use crate::source::measure_changed_vectors;
 use crate::view::RowLayout;
 use crate::{Collector, Hit, Interruption, Search};
 use roaring::RoaringBitmap;
@@ -117,20 +118,15 @@ impl Search<'_> {
                     Ok(())
                 },
             )?;
-            let distances = &mut context.changed_distances[clause_index * change_count..];
-            let buffer = &mut context.vector_buffer;
-            let absent = (self.undo).visit_local_vectors(
-                table,
-                &context.node_ids,
-                buffer,
-                |index, vector| {
-                    distances[change_indexes[index]] =
-                        Some(context.exact_query.compute_distance(vector));
-                },
+            let (node_ids, distances) = (&context.node_ids, &mut context.distances);
+            let (query, buffer) = (&context.exact_query, &mut context.vector_buffer);
+            distances.resize(node_ids.len(), 0.0);
+            measure_changed_vectors(
+                self.store, self.undo, clause, query, node_ids, buffer, distances,
             )?;
-            absent.measure_vectors(self.store, table, &clause.vector, |index, distance| {
-                distances[change_indexes[index]] = Some(distance);
-            })?;
+            for (index, &distance) in change_indexes.iter().zip(&*distances) {
+                context.changed_distances[clause_index * change_count + index] = Some(distance);
+            }
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use crate::catalog::Catalog;
 use crate::document::Document;
-use crate::effort::MEASURED_NEIGHBOR_COUNTS;
+use crate::effort::{EffortModel, MEASURED_NEIGHBOR_COUNTS};
 use crate::overlay::Overlay;
 use hashbrown::HashMap;
 use vecgraft_model::{CommandError, FieldDefinition, IndexInfo, TableId, VectorFieldInfo};
@@ -59,6 +59,8 @@ pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo,
         let has_graph_work = graph
             .as_ref()
             .is_some_and(|graph| graph.has_background_work());
+        let uses_fine_codes = graph.as_ref().is_some_and(|graph| graph.has_fine_codes())
+            && EffortModel::from_catalog(catalog, table_id).uses_fine_codes();
         let slot_counts = (graph.map(|graph| graph.get_version().get_counts())).unwrap_or_default();
         let expired_count = state.count_expired_nodes(table_id);
         Some(VectorFieldInfo {
@@ -72,6 +74,7 @@ pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo,
             search_effort,
             measured_recall,
             measured_recall_at_100,
+            uses_fine_codes,
         })
     };
     Ok(IndexInfo {

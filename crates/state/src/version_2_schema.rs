@@ -146,6 +146,7 @@ impl From<VectorOptions> for model::VectorOptions {
             m: old.m,
             ef_construction: old.ef_construction,
             ef_runtime: old.ef_runtime,
+            compression: None,
         }
     }
 }

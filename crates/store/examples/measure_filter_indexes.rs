@@ -201,6 +201,7 @@ fn create_index(arguments: &Arguments) -> WriteCommand {
         target_recall: DEFAULT_TARGET_RECALL,
         m: None,
         ef_construction: None,
+        compression: None,
         ef_runtime: None,
     });
     let kinds = [

@@ -266,6 +266,7 @@ impl Benchmark {
             target_recall: DEFAULT_TARGET_RECALL,
             m: None,
             ef_construction: None,
+            compression: None,
             ef_runtime: None,
         });
         let tag_kind = FieldKind::Tag {

@@ -45,6 +45,7 @@ impl Dataset {
             target_recall: 0.97,
             m: None,
             ef_construction: None,
+            compression: None,
             ef_runtime: None,
         };
         Self {

@@ -87,6 +87,7 @@ fn run_benchmark(arguments: &Arguments) -> Result<()> {
             target_recall: 0.95,
             m: arguments.m,
             ef_construction: arguments.ef_construction,
+            compression: None,
             ef_runtime: None,
         },
         base_path: arguments.base.clone(),

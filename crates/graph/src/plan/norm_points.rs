@@ -42,7 +42,7 @@ impl NormPointTest {
             return None;
         }
         let format = graph.config.format;
-        let bands = graph.load_norm_bands(view, false, vectors);
+        let bands = graph.load_norm_bands(view, None, vectors);
         let (sampled_norms, point_norms) = bands.norms.split_at(view.get_sampled_points().len());
         let mut strata = BTreeMap::<u32, Vec<u64>>::new();
         for (&norm, &node) in point_norms.iter().zip(view.get_norm_points()) {
@@ -116,7 +116,7 @@ pub fn choose_norm_points(
             .into_iter()
             .zip(stored_nodes),
     );
-    let bands = batch.graph.load_norm_bands(view, false, batch.vectors);
+    let bands = batch.graph.load_norm_bands(view, None, batch.vectors);
     let old_points = bands
         .norms
         .iter()

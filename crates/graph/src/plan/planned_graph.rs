@@ -274,7 +274,7 @@ impl<'a> PlannedGraph<'a> {
         let Some(delta) = deltas.find(|delta| delta.recoded_slots.contains(&node)) else {
             return hash_code(node, codes.get_code(node));
         };
-        let offset = (node - delta.recoded_slots.start) as usize * codes.get_code_bytes();
+        let offset = (node - delta.recoded_slots.start) as usize * codes.get_slot_bytes();
         hash_code_bytes(
             node,
             &delta.recoded_bytes[offset..][..codes.get_code_bytes()],

@@ -14,14 +14,15 @@ use std::sync::Arc;
 use vecgraft_model::NodeId;
 
 const JOB_SLOT_COUNT: usize = 64;
-/// Slots encoded per batch that has clients, and per idle batch. The delta carries their codes, of up
-/// to 384 bytes each.
+/// Slots encoded per batch that has clients, and per idle batch. The delta carries their codes.
 const BUSY_SLOT_COUNT: usize = 64;
 const IDLE_SLOT_COUNT: usize = 1024;
-/// Slots encoded in addition per insert.
+/// Slots encoded in addition per insert. With fine codes they are fewer, so that the stream grows as much.
 const SLOTS_PER_INSERT: usize = 16;
-/// Bounds the codes in one delta to 12 MiB: eight slots for each insert of the largest usual batch.
+const SLOTS_PER_COMPRESSED_INSERT: usize = 4;
+/// Bounds one delta to eight slots for each insert of the largest usual batch, and to twice the bytes of its vectors.
 const MAX_SLOT_COUNT: usize = 8 * super::BUILD_BATCH_SIZE;
+const MAX_RECODED_BYTES: usize = 32 << 20;
 
 pub struct RecodeTask {
     codes: Arc<CodeTable>,
@@ -29,31 +30,22 @@ pub struct RecodeTask {
 }
 
 impl Task for RecodeTask {
-    /// The codes of the slots, with zeros for a free one.
+    /// The slot bytes of the slots, with zeros for a free one.
     type Output = Vec<u8>;
 
     fn run_task(&self, batch: &Batch<'_>) -> Vec<u8> {
         let used_nodes =
             (self.slots.clone()).filter(|&node| batch.base.get_state_byte(node) != FREE);
-        let (nodes, code_bytes) = (
+        let (nodes, slot_bytes) = (
             Vec::from_iter(used_nodes.map(NodeId)),
-            self.codes.get_code_bytes(),
+            self.codes.get_slot_bytes(),
         );
-        let mut bytes = vec![0; self.slots.len() * code_bytes];
+        let mut bytes = vec![0; self.slots.len() * slot_bytes];
         (batch.vectors).visit_vectors(&nodes, &mut Vec::new(), &mut |index, vector| {
-            let offset = (nodes[index].0 - self.slots.start) as usize * code_bytes;
-            write_code(&self.codes, vector, &mut bytes[offset..]);
+            let offset = (nodes[index].0 - self.slots.start) as usize * slot_bytes;
+            (self.codes).encode_slot(nodes[index].0, vector, &mut bytes[offset..][..slot_bytes]);
         });
         bytes
-    }
-}
-
-/// Writes the code of `vector` to the start of `output`.
-fn write_code(codes: &CodeTable, vector: &[u8], output: &mut [u8]) {
-    let code = codes.create_code_buffer();
-    codes.encode_vector(vector, &code);
-    for (bytes, line) in output.as_chunks_mut().0.iter_mut().zip(&code) {
-        *bytes = line.load_bytes();
     }
 }
 
@@ -74,15 +66,20 @@ impl Recoding {
         slots: Range<u32>,
         released_nodes: &[u32],
     ) -> Vec<u8> {
+        let max_count = MAX_SLOT_COUNT.min(MAX_RECODED_BYTES / codes.get_slot_bytes());
+        let slots_per_insert = match codes.fine_quantizer {
+            Some(_) => SLOTS_PER_COMPRESSED_INSERT,
+            None => SLOTS_PER_INSERT,
+        };
         let slot_count = match batch.is_idle() {
             true => IDLE_SLOT_COUNT,
-            false => MAX_SLOT_COUNT.min(SLOTS_PER_INSERT * batch.inserts.len() + BUSY_SLOT_COUNT),
+            false => max_count.min(slots_per_insert * batch.inserts.len() + BUSY_SLOT_COUNT),
         };
         // Deferred jobs alone would never reach the end of a growing table.
         let runs_jobs = !batch.defers_jobs || slots.len() <= slot_count;
         let pace = Pace {
             job_count: slot_count.div_ceil(JOB_SLOT_COUNT) as f32,
-            max_taken_count: MAX_SLOT_COUNT.min(2 * slot_count + IDLE_SLOT_COUNT) / JOB_SLOT_COUNT,
+            max_taken_count: max_count.min(2 * slot_count + IDLE_SLOT_COUNT) / JOB_SLOT_COUNT,
             deadline: runs_jobs.then(Default::default),
         };
         let old_end = (self.jobs.get_last_task()).map_or(slots.start, |task| task.slots.end);
@@ -109,7 +106,7 @@ impl Recoding {
             .values_mut()
             .for_each(|index| *index = None);
         let mut outdated_codes = Vec::new();
-        for (node, code) in slots.zip(bytes.chunks_mut(codes.get_code_bytes())) {
+        for (node, code) in slots.zip(bytes.chunks_mut(codes.get_slot_bytes())) {
             let is_used = batch.inserted_nodes.contains(&node)
                 || batch.base.get_state_byte(node) != FREE
                     && released_nodes.binary_search(&node).is_err();
@@ -122,7 +119,9 @@ impl Recoding {
         (outdated_codes
             .into_par_iter()
             .with_min_len(JOB_SLOT_COUNT / 2))
-        .for_each(|(node, code)| write_code(codes, batch.read_vector(node, &mut Vec::new()), code));
+        .for_each(|(point, code)| {
+            codes.encode_slot(point.node, batch.read_vector(point, &mut Vec::new()), code)
+        });
         bytes
     }
 }

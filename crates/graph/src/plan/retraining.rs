@@ -51,7 +51,7 @@ pub fn plan_training_step(
             state.recode_cursor..slot_count,
             released_nodes,
         );
-        state.recode_cursor += (step.recoded_bytes.len() / codes.get_code_bytes()) as u32;
+        state.recode_cursor += (step.recoded_bytes.len() / codes.get_slot_bytes()) as u32;
         step.quantizer_change =
             (state.recode_cursor == slot_count).then_some(QuantizerChange::Switch);
         return step;

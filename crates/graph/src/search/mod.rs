@@ -339,7 +339,7 @@ impl Graph {
         vectors: &dyn VectorSource,
     ) -> Option<Arc<NormBands>> {
         (!view.get_norm_points().is_empty())
-            .then(|| self.load_norm_bands(view, query.pinned.is_some(), vectors))
+            .then(|| self.load_norm_bands(view, query.pinned, vectors))
     }
 
     fn create_task<'a>(

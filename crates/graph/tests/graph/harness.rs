@@ -23,6 +23,7 @@ pub fn create_options(dimension: u32, metric: Metric) -> VectorOptions {
         target_recall: 0.95,
         m: None,
         ef_construction: None,
+        compression: None,
         ef_runtime: None,
     }
 }

@@ -5,6 +5,7 @@ mod cells;
 mod churn_cost;
 mod clusters;
 mod filtered;
+mod fine_codes;
 mod foreign_queries;
 mod harness;
 mod hints;

@@ -136,6 +136,7 @@ pub fn create_index_command() -> WriteCommand {
         target_recall: DEFAULT_TARGET_RECALL,
         m: None,
         ef_construction: None,
+        compression: None,
         ef_runtime: None,
     };
     WriteCommand::CreateIndex(Box::new(IndexDefinition {

@@ -3,10 +3,10 @@
 use super::arguments::{Arguments, check_unreserved, create_unsupported_error, create_value_error};
 use bytes::Bytes;
 use vecgraft_model::{
-    Analyzer, CommandError, DEFAULT_TARGET_RECALL, ElementType, FieldDefinition, FieldKind,
-    IndexDefinition, IndexOptions, Language, MAX_DIMENSION, MAX_FIELD_COUNT, MAX_NAME_BYTES,
-    MAX_PREFIX_COUNT, MAX_STOP_WORD_BYTES, MAX_STOP_WORD_COUNT, Metric, VectorAlgorithm,
-    VectorFormat, VectorOptions, quote_bytes,
+    Analyzer, CommandError, Compression, DEFAULT_TARGET_RECALL, ElementType, FieldDefinition,
+    FieldKind, IndexDefinition, IndexOptions, Language, MAX_DIMENSION, MAX_FIELD_COUNT,
+    MAX_NAME_BYTES, MAX_PREFIX_COUNT, MAX_STOP_WORD_BYTES, MAX_STOP_WORD_COUNT, Metric,
+    VectorAlgorithm, VectorFormat, VectorOptions, quote_bytes,
 };
 
 const MAX_EF: u32 = 1_000_000;
@@ -219,7 +219,7 @@ fn is_field_type(keyword: &str) -> bool {
 
 fn parse_vector_options(arguments: &mut Arguments) -> Result<VectorOptions, CommandError> {
     let algorithm = match &*arguments.take_keyword("vector algorithm")? {
-        "HNSW" => VectorAlgorithm::Graph,
+        "HNSW" | "SVS-VAMANA" => VectorAlgorithm::Graph,
         "FLAT" => VectorAlgorithm::Flat,
         other => {
             return Err(create_unsupported_error(format_args!(
@@ -230,7 +230,7 @@ fn parse_vector_options(arguments: &mut Arguments) -> Result<VectorOptions, Comm
     let attributes = &mut arguments.take_counted("vector attribute count", usize::MAX)?;
     let (mut element_type, mut dimension, mut metric) = (None, None, None);
     let (mut m, mut ef_construction, mut ef_runtime) = (None, None, None);
-    let mut target_recall = DEFAULT_TARGET_RECALL;
+    let (mut target_recall, mut compression) = (DEFAULT_TARGET_RECALL, None);
     while !attributes.is_empty() {
         let name = attributes.take_keyword("vector attribute")?;
         match &*name {
@@ -241,13 +241,22 @@ fn parse_vector_options(arguments: &mut Arguments) -> Result<VectorOptions, Comm
                 target_recall = attributes.take_number("TARGET_RECALL", 0.01..=1.0)?
             }
             "M" => m = Some(attributes.take_number("M", 1..=4096)?),
-            "EF_CONSTRUCTION" => {
-                ef_construction = Some(attributes.take_number("EF_CONSTRUCTION", 1..=MAX_EF)?)
+            // `M` counts half of a node's links.
+            "GRAPH_MAX_DEGREE" => {
+                m = Some(attributes.take_number(&name, 1..=8192_u32)?.div_ceil(2))
             }
-            "EF_RUNTIME" => ef_runtime = Some(attributes.take_number("EF_RUNTIME", 1..=MAX_EF)?),
+            "EF_CONSTRUCTION" | "CONSTRUCTION_WINDOW_SIZE" => {
+                ef_construction = Some(attributes.take_number(&name, 1..=MAX_EF)?)
+            }
+            "EF_RUNTIME" | "SEARCH_WINDOW_SIZE" => {
+                ef_runtime = Some(attributes.take_number(&name, 1..=MAX_EF)?)
+            }
+            "COMPRESSION" => compression = parse_compression(attributes)?,
             // Tuning hints for data structures that vecgraft does not have.
             "EPSILON" => drop(attributes.take_number("EPSILON", 0.0..=1e9)?),
-            "INITIAL_CAP" | "BLOCK_SIZE" => drop(attributes.take_number(&name, 0..=u64::MAX)?),
+            "INITIAL_CAP" | "BLOCK_SIZE" | "TRAINING_THRESHOLD" | "REDUCE" => {
+                attributes.take_number(&name, 0..=u64::MAX)?;
+            }
             _ => return Err(attributes.create_option_error(&name)),
         }
     }
@@ -266,7 +275,22 @@ fn parse_vector_options(arguments: &mut Arguments) -> Result<VectorOptions, Comm
         m,
         ef_construction,
         ef_runtime,
+        compression,
     })
+}
+
+fn parse_compression(attributes: &mut Arguments) -> Result<Option<Compression>, CommandError> {
+    let name = attributes.take_keyword("COMPRESSION")?;
+    match &*name {
+        "SQ4" | "LVQ4" | "LVQ4X4" => Ok(Some(Compression::Sq4)),
+        "SQ8" | "LVQ8" | "LVQ4X8" | "LEANVEC4X8" | "LEANVEC8X8" => Ok(Some(Compression::Sq8)),
+        "NO_COMPRESSION" => Ok(None),
+        _ => Err(create_value_error(
+            "COMPRESSION",
+            name.original,
+            "SQ4, SQ8, LVQ4, LVQ8, LVQ4x4, LVQ4x8, LeanVec4x8 or LeanVec8x8",
+        )),
+    }
 }
 
 fn parse_element_type(attributes: &mut Arguments) -> Result<ElementType, CommandError> {

@@ -169,6 +169,10 @@ fn list_vector_options(options: &VectorOptions) -> Entries {
         entries.push(("ef_construction", build_count(ef_construction)));
         entries.extend(options.ef_runtime.map(|ef| ("ef_runtime", build_count(ef))));
         entries.push(("target_recall", build_text(options.target_recall)));
+        entries.extend(options.compression.map(|compression| {
+            let name = format_args!("SQ{}", compression.get_bit_count());
+            ("compression", build_text(name))
+        }));
     }
     entries
 }
@@ -194,6 +198,10 @@ fn build_vector_statistics(field: &VectorFieldInfo) -> Reply {
         (
             "measured_recall_at_100",
             field.measured_recall_at_100.map_or(Reply::Nil, build_text),
+        ),
+        (
+            "uses_fine_codes",
+            build_count(u64::from(field.uses_fine_codes)),
         ),
     ])
 }

@@ -1,8 +1,10 @@
-//! The exact distances of one clause, from local vectors and from holders.
+//! The final distances of one clause: from fine codes, or else from local vectors and from holders.
 
+mod fine;
 mod lookahead;
 
 use crate::plan::VectorClause;
+use fine::measure_fine_codes;
 use lookahead::Lookahead;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -30,6 +32,16 @@ pub(crate) fn measure_vectors(
     distances: &mut [f32],
 ) -> Result<(), ReadError> {
     let table = &*clause.table;
+    if let Some(fine_distances) = &clause.fine_distances {
+        return measure_fine_codes(
+            store,
+            undo,
+            (table, fine_distances),
+            node_ids,
+            false,
+            distances,
+        );
+    }
     measure_current_vectors(store, clause, query, node_ids, buffer, distances)?;
     let (indexes, overwritten_ids) = undo.list_overwritten_slots(table.id, node_ids)?;
     if !indexes.is_empty() {
@@ -42,6 +54,37 @@ pub(crate) fn measure_vectors(
         })?;
     }
     Ok(())
+}
+
+/// Like `measure_vectors`, for the slots of documents that have changed since the position.
+pub(crate) fn measure_changed_vectors(
+    store: &Store,
+    undo: &mut UndoReader,
+    clause: &VectorClause,
+    query: &ExactQuery,
+    node_ids: &[NodeId],
+    buffer: &mut AlignedBuffer,
+    distances: &mut [f32],
+) -> Result<(), ReadError> {
+    let table = &*clause.table;
+    if let Some(fine_distances) = &clause.fine_distances {
+        return measure_fine_codes(
+            store,
+            undo,
+            (table, fine_distances),
+            node_ids,
+            true,
+            distances,
+        );
+    }
+    let absent = undo.visit_local_vectors(table, node_ids, buffer, |index, vector| {
+        distances[index] = query.compute_distance(vector);
+    })?;
+    Ok(
+        absent.measure_vectors(store, table, &clause.vector, |index, distance| {
+            distances[index] = distance;
+        })?,
+    )
 }
 
 /// Like `measure_vectors`, but the distance of a slot that is overwritten meanwhile is arbitrary.
@@ -81,7 +124,7 @@ pub(crate) struct ClauseSource<'a> {
 struct Reads<'a> {
     undo: &'a mut UndoReader,
     error: Option<ReadError>,
-    /// Set after the first call if vectors are absent. Most searches make no second one.
+    /// Set after the first call if it asks a holder. Most searches make no second one.
     lookahead: Option<Lookahead>,
 }
 
@@ -149,7 +192,8 @@ impl<'a> ClauseSource<'a> {
         check_cancellation()?;
         let (store, clause, buffer) = (self.store, self.clause, &mut AlignedBuffer::default());
         let Some(lookahead) = lookahead else {
-            *lookahead = clause.table.has_absent_vectors().then(Lookahead::default);
+            let asks_holder = clause.table.has_absent_vectors() && clause.fine_distances.is_none();
+            *lookahead = asks_holder.then(Lookahead::default);
             let mut distances =
                 SmallVec::<[f32; INLINE_DISTANCE_COUNT]>::from_elem(0.0, nodes.len());
             measure_vectors(store, undo, clause, query, nodes, buffer, &mut distances)?;

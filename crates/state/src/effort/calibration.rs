@@ -37,6 +37,8 @@ pub struct Calibration {
     pub efforts: [[KindEffort; 2]; 2],
     /// Sorted by `vector_hash`.
     pub frequent_queries: Vec<FrequentQuery>,
+    /// Whether the fine codes of `COMPRESSION` are accurate enough to replace exact distances.
+    pub uses_fine_codes: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -124,6 +126,7 @@ impl Calibration {
             table_id,
             efforts: [efforts.clone(), efforts],
             frequent_queries: Vec::new(),
+            uses_fine_codes: false,
         }
     }
 

@@ -43,6 +43,11 @@ impl EffortModel {
         self.local.iter().chain(&self.shared)
     }
 
+    /// Returns whether distances come from fine codes, if the graph has them.
+    pub fn uses_fine_codes(&self) -> bool {
+        (self.shared.as_ref()).is_some_and(|calibration| calibration.uses_fine_codes)
+    }
+
     /// Returns `None` before the first calibration. An empty `vector` belongs to no hard topic.
     pub fn find_levels(
         &self,

@@ -236,6 +236,7 @@ pub fn create_vector_kind(element_type: ElementType, dimension: u32, metric: Met
         target_recall: DEFAULT_TARGET_RECALL,
         m: None,
         ef_construction: None,
+        compression: None,
         ef_runtime: None,
     })
 }

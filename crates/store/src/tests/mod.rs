@@ -3,6 +3,7 @@
 mod commands;
 mod evacuation;
 mod expiry;
+mod fine_codes;
 pub(crate) mod fixture;
 mod graph_timeout;
 mod index_lifecycle;

@@ -30,6 +30,7 @@ pub fn create_index(name: &'static str, vector_fields: &[&'static str]) -> Write
             target_recall: DEFAULT_TARGET_RECALL,
             m: None,
             ef_construction: None,
+            compression: None,
             ef_runtime: None,
         })
     };

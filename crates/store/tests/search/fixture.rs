@@ -27,6 +27,7 @@ pub fn create_vector_options(algorithm: VectorAlgorithm, dimension: u32) -> Vect
         target_recall: DEFAULT_TARGET_RECALL,
         m: None,
         ef_construction: None,
+        compression: None,
         ef_runtime: None,
     }
 }

@@ -309,6 +309,7 @@ fn create_index(
         target_recall: DEFAULT_TARGET_RECALL,
         m: None,
         ef_construction: None,
+        compression: None,
         ef_runtime: None,
     };
     let kinds = [

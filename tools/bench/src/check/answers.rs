@@ -7,6 +7,8 @@ use rayon::prelude::*;
 
 /// Allows for another summation order in `f32` and for the decimal form of a score.
 const SCORE_TOLERANCE: f32 = 1e-4;
+/// A score from fine codes is off by more standard deviations less than once in 10^11.
+const MAX_DEVIATION_COUNT: f32 = 7.0;
 
 pub fn check_answers(checker: &Checker) {
     checker.history.events.par_iter().for_each(|event| {
@@ -35,8 +37,13 @@ pub fn is_score_of_row(checker: &Checker, search: &Search, score: f32, row: u32)
 
 fn is_score_of_vector(checker: &Checker, search: &Search, score: f32, vector: &[f32]) -> bool {
     let query = checker.history.queries.get_vector(search.query_index);
-    let expected_score = checker.dataset.spec.metric.compute_distance(query, vector);
-    (score - expected_score).abs() <= SCORE_TOLERANCE * expected_score.abs().max(1.0)
+    let spec = &checker.dataset.spec;
+    let expected_score = spec.metric.compute_distance(query, vector);
+    let deviation = spec.compression.map_or(0.0, |compression| {
+        compression.compute_score_deviation(spec.metric, query, vector)
+    });
+    (score - expected_score).abs()
+        <= SCORE_TOLERANCE * expected_score.abs().max(1.0) + MAX_DEVIATION_COUNT * deviation
 }
 
 fn generate_vectors(checker: &Checker, rows: &[u32]) -> Vec<f32> {

@@ -1,6 +1,7 @@
 //! Compares a sample of each node's answers with exact search at their positions.
 
 use super::{CheckOptions, Checker, Promise};
+use crate::dataset::DatasetSpec;
 use crate::dataset::filter::Filter;
 use crate::dataset::marketplace::QueryKind;
 use crate::dataset::truth::{Neighbor, Probe, Version, find_exact_neighbors};
@@ -38,13 +39,13 @@ pub struct ClassRecall {
 }
 
 /// Returns the fraction of `neighbors` that `hits` found. A hit that ties with the farthest
-/// neighbor counts too.
-pub fn compute_recall(hits: &[Hit], neighbors: &[Neighbor]) -> f64 {
+/// neighbor counts too, if the scores are exact.
+pub fn compute_recall(hits: &[Hit], neighbors: &[Neighbor], spec: &DatasetSpec) -> f64 {
     let Some(farthest) = neighbors.last() else {
         return 1.0;
     };
     let is_correct = |hit: &&Hit| {
-        hit.score <= farthest.distance + 1e-6
+        spec.compression.is_none() && hit.score <= farthest.distance + 1e-6
             || neighbors.iter().any(|neighbor| neighbor.key == hit.key)
     };
     hits.iter().filter(is_correct).count().min(neighbors.len()) as f64 / neighbors.len() as f64
@@ -165,7 +166,7 @@ fn measure_samples(checker: &Checker, versions: &[Version], samples: &mut [Sampl
         .collect();
     let neighbor_lists = find_exact_neighbors(&checker.dataset, versions, &probes);
     for (samples, neighbors) in answers.iter_mut().zip(neighbor_lists) {
-        let recall = compute_recall(&samples[0].search.hits, &neighbors);
+        let recall = compute_recall(&samples[0].search.hits, &neighbors, &checker.dataset.spec);
         samples.iter_mut().for_each(|sample| sample.recall = recall);
     }
 }

@@ -106,7 +106,7 @@ pub fn measure_searches_with_truth(
     truth: &[Vec<Neighbor>],
 ) -> Result<SearchMeasurement> {
     let events = send_queries_once(recording, node, search, truth.len() as u32)?;
-    let recall = compute_mean_recall(&events, truth)?;
+    let recall = compute_mean_recall(recording, &events, truth)?;
     recording.events.extend(events);
     let mut measurement = measure_searches(recording, node, search, pacing, duration, 0)?;
     let errors = &measurement.errors;
@@ -120,11 +120,16 @@ pub fn measure_searches_with_truth(
 }
 
 /// `events` are one answer to each query of `truth`.
-fn compute_mean_recall(events: &[Event], truth: &[Vec<Neighbor>]) -> Result<f64> {
+fn compute_mean_recall(
+    recording: &Recording,
+    events: &[Event],
+    truth: &[Vec<Neighbor>],
+) -> Result<f64> {
     let recalls = events.iter().map(|event| match &event.kind {
         EventKind::Search(answer) => Ok(compute_recall(
             &answer.hits,
             &truth[answer.query_index as usize],
+            &recording.shared.dataset.spec,
         )),
         other => bail!("expected an answer, got {other:?}"),
     });
@@ -243,7 +248,7 @@ fn find_lowest_setting(
     let measure_recall = |setting| {
         let events =
             send_queries_once(recording, node, create_search(setting), truth.len() as u32)?;
-        compute_mean_recall(&events, truth)
+        compute_mean_recall(recording, &events, truth)
     };
     let (lowest, highest) = settings.into_inner();
     let (mut too_low, mut sufficient) = (lowest - 1, lowest);

@@ -82,6 +82,38 @@ impl Metric {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Compression {
+    Sq4,
+    Sq8,
+}
+
+impl Compression {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Sq4 => "SQ4",
+            Self::Sq8 => "SQ8",
+        }
+    }
+
+    /// Returns the documented bound on the standard deviation of a score's error. It takes the mean of
+    /// all vectors as 0, which only raises the bound for most vectors.
+    pub fn compute_score_deviation(self, metric: Metric, query: &[f32], vector: &[f32]) -> f32 {
+        let factor = match self {
+            Self::Sq4 => 0.1,
+            Self::Sq8 => 0.01,
+        };
+        let compute_norm = |vector| compute_dot_product(vector, vector).sqrt();
+        let distance = metric.compute_distance(query, vector).max(0.0);
+        let scale = match metric {
+            Metric::L2 => 2.0 * distance.sqrt() * compute_norm(vector),
+            Metric::Ip => compute_norm(query) * compute_norm(vector),
+            Metric::Cosine => (2.0 * distance).sqrt(),
+        };
+        factor * scale / (vector.len() as f32).sqrt()
+    }
+}
+
 /// Defines a dataset completely. `bench load` stores it on the server for the other commands.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Args)]
 pub struct DatasetSpec {
@@ -109,6 +141,9 @@ pub struct DatasetSpec {
     pub seed: u64,
     #[arg(long, value_enum, default_value_t)]
     pub metric: Metric,
+    /// The index's COMPRESSION; scores are then checked within its stated error
+    #[arg(long, value_enum, ignore_case = true)]
+    pub compression: Option<Compression>,
     /// Adds the fields `cat` and `brand` (TAG), `price` and `taxonomy` (NUMERIC), and `title` (TEXT);
     /// with --base-file, `cat` and `taxonomy` follow a clustering of its vectors
     #[arg(long = "fields")]
@@ -143,6 +178,7 @@ impl DatasetSpec {
             has_fields: false,
             title_word_count: None,
             payload_bytes: None,
+            compression: None,
             drift_row_count: None,
             base_file: None,
             query_file: None,

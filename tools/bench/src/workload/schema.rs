@@ -56,6 +56,7 @@ pub fn create_index(
         spec.metric.get_name()
     );
     attributes.extend(target_recall.map(|recall| format!(" TARGET_RECALL {recall}")));
+    attributes.extend((spec.compression).map(|bits| format!(" COMPRESSION {}", bits.get_name())));
     let attribute_count = attributes.split(' ').count();
     let mut command = format!(
         "FT.CREATE {INDEX_NAME} ON HASH PREFIX 1 {KEY_PREFIX} SCHEMA v VECTOR HNSW {attribute_count} {attributes}"
