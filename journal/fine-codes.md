@@ -1,0 +1,44 @@
+# Fine codes
+
+**Problem.** At 300M × 768 the vectors are 920 GB. A smaller machine needs a fast disk or a holder for the last step of every search, and a
+holder on disk is limited by its reads. `COMPRESSION SQ4` should do without both, at 800 bytes a vector and 0.85 of memory mode's rate, and keep P5.
+Commit 7eba2d3 had a first version, for uniform codes and searches without pinned graphs.
+
+## What is encoded
+
+`experiments/fine_code_designs.py` re-ranks the exact 200 nearest neighbors of 500 queries among 300,000 vectors, at 4 bits for each dimension.
+Cells give recall@10, recall@100 and the error of a distance.
+
+| Code of | mpnet | `text` |
+|---|---|---|
+| The centered vector | 0.961, 0.970, 0.55% | 0.954, 0.970, 0.54% |
+| **What the mixed-precision code misses** | 0.986, 0.990, 0.18% | 0.986, 0.989, 0.18% |
+| The same, with the code's head weighted by 3 and its tail by 1.5 | 0.991, 0.992, 0.14% | 0.989, 0.992, 0.14% |
+
+The first row needs no quantizer and would never change, but leaves nothing for the graph's own misses. The third moves the noise out of the
+directions in which neighbors differ most. It was not built: it takes a further matrix product for each query and three for each vector.
+
+The stored norm is chosen so that a vector is at distance 0 from itself. The error is then `2 (q − x) · e`, which shrinks for near-duplicates.
+
+## A new quantizer, and pinned searches
+
+A second table of fine codes during a replacement would be 127 GB more at 300M, on the machine that chose compression for lack of memory. So they are
+replaced in place, behind the recode cursor, and the deltas carry them. The cursor passes 4 slots for each insert instead of 16, which costs the stream the same bytes.
+
+| For a search whose slots are recoded or reused | Outcome |
+|---|---|
+| Encode the old vector again, as 7eba2d3 did | A remote replica then needs a holder after all, at random moments. Kept only for damaged rows and for rebuilt nodes, which have the vectors. |
+| **Copy the replaced rows into the graph's history** | They share its byte limit, and a search walks the few steps since its version |
+
+Each row has a checksum over its slot, its quantizer and both codes. It replaces a digest, which would make the primary encode each insert twice more.
+The price is that two nodes with different arithmetic would not notice it; tests compare the instruction sets instead.
+
+Under `IP` the norms of the entry points come from fine codes too. They were the last vectors that a traversal read.
+
+## Keeping P5
+
+No effort makes up for a misordered neighbor. Each probe therefore orders its 100 true neighbors by fine codes, and the mean share of misses is added to
+every measurement. Adding each query's own misses was rejected unbuilt: some group of 32 queries would miss its target by chance, at every effort, and end in exact search.
+
+The sum counts a neighbor twice if both the graph and the codes miss it, which is about 0.001. If the codes take over 70% of the allowed misses, as on random
+vectors, the calibration record turns them off and searches use the vectors.
