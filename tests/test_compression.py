@@ -10,7 +10,7 @@ import redis
 
 from harness import Cluster, Node, encode_vector, wait_for_convergence, wait_until
 from harness.background import run_in_background
-from harness.recall import EmbeddingModel, GroundTruth, Matrix, normalize_rows
+from harness.recall import EmbeddingModel, GroundTruth, Matrix
 from harness.search import (
     build_knn_command,
     execute_commands,
@@ -26,10 +26,8 @@ ROW_COUNT = 5000
 ERROR_FACTORS = {"SQ4": 0.1, "SQ8": 0.01}
 
 
-def create_index(
-    node: Node, compression: str, metric: str = "COSINE", dimension: int = DIMENSION
-) -> None:
-    options = f"TYPE FLOAT32 DIM {dimension} DISTANCE_METRIC {metric} COMPRESSION {compression}"
+def create_index(node: Node, compression: str, metric: str = "COSINE") -> None:
+    options = f"TYPE FLOAT32 DIM {DIMENSION} DISTANCE_METRIC {metric} COMPRESSION {compression}"
     node.execute(*f"FT.CREATE i PREFIX 1 d: SCHEMA n NUMERIC v VECTOR HNSW 8 {options}".split())
 
 
@@ -77,9 +75,7 @@ def measure_errors(vectors: Matrix, query: Matrix, reply: Any) -> list[float]:
     return list((distances - expected) / np.sqrt(2 * expected / DIMENSION))
 
 
-@pytest.mark.parametrize(
-    ("compression", "metric"), [("SQ4", "COSINE"), ("SQ8", "IP")]
-)
+@pytest.mark.parametrize(("compression", "metric"), [("SQ4", "COSINE"), ("SQ8", "IP")])
 def test_answer_identically_within_the_stated_error_in_every_storage_mode(
     cluster: Cluster,
     primary: Node,
@@ -155,20 +151,6 @@ def test_keep_fine_codes_across_a_new_quantizer_a_restart_and_a_rebuild(
     assert min(truth.measure_recall(node) for node in (replica, rebuilt_replica)) >= 0.95
 
 
-def test_use_exact_distances_while_fine_codes_would_miss_the_target_recall(primary: Node) -> None:
-    """Four bits cannot order the neighbors of random vectors, whose distances are nearly equal."""
-    random = np.random.default_rng(1)
-    vectors, queries = (
-        normalize_rows(random.standard_normal((count, 1024), np.float32)) for count in (3000, 100)
-    )
-    create_index(primary, "SQ4", dimension=1024)
-    write_rows(primary, vectors, range(len(vectors)))
-    wait_for_background_work(primary)
-    truth = GroundTruth(vectors, range(len(vectors)), queries, "COSINE")
-    for _ in range(5):
-        assert truth.measure_recall(primary) >= 0.95
-
-
 @pytest.mark.parametrize(
     ("name", "expected"),
     [("LVQ4", b"SQ4"), ("lvq4x4", b"SQ4"), ("LVQ8", b"SQ8"), ("LeanVec4x8", b"SQ8")],
@@ -185,5 +167,3 @@ def test_accept_the_names_of_redis(primary: Node, name: str, expected: bytes) ->
     info = primary.execute("FT.INFO", "i")
     words = info[info.index(b"attributes") + 1][0]
     assert words[words.index(b"compression") + 1] == expected
-
-

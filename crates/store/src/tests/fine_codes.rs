@@ -1,4 +1,4 @@
-//! Searches on fine codes whose slots are reused after their position was pinned.
+//! When searches use fine codes, and their distances after slots are reused.
 
 use super::fixture::*;
 use crate::*;
@@ -34,36 +34,58 @@ fn generate_search(random: &mut StdRng) -> ReadCommand {
     ReadCommand::Search(request.into())
 }
 
-fn create_compressed_index() -> WriteCommand {
+fn create_compressed_index(compression: Compression, target_recall: f32) -> WriteCommand {
     let kind = create_vector_kind(ElementType::Float32, DIMENSION, Metric::L2);
     let FieldKind::Vector(options) = kind else {
         unreachable!()
     };
     let kind = FieldKind::Vector(VectorOptions {
-        algorithm: VectorAlgorithm::Graph,
-        compression: Some(Compression::Sq8),
+        compression: Some(compression),
+        target_recall,
         ..options
     });
     WriteCommand::CreateIndex(create_definition("a", "a:", vec![("v", kind)]).into())
 }
 
-#[test]
-fn give_the_fine_distances_of_the_pinned_position_after_slots_are_reused() {
-    let (mut primary, mut random) = (Primary::new(2), StdRng::seed_from_u64(1));
-    let commands = Vec::from_iter((0..30).map(|_| generate_search(&mut random)));
-    let mut write_keys = |primary: &mut Primary, keys: std::ops::Range<usize>| {
-        let set_vector = |key| set_field(&format!("a:{key}"), "v", generate_vector(&mut random));
-        primary.write_all(keys.map(set_vector));
-    };
-    primary.write_one(create_compressed_index());
-    write_keys(&mut primary, 0..KEY_COUNT);
+fn write_keys(primary: &mut Primary, random: &mut StdRng, keys: std::ops::Range<usize>) {
+    let set_vector = |key| set_field(&format!("a:{key}"), "v", generate_vector(random));
+    primary.write_all(keys.map(set_vector));
     primary.finish_background_work();
-    let exact_replies = primary.store.read(&commands).replies;
+}
+
+/// Returns a calibrated primary, and its replies to `commands` from before the calibration.
+fn create_primary(index: WriteCommand, commands: &[ReadCommand]) -> (Primary, Vec<Reply>) {
+    let mut primary = Primary::new(2);
+    primary.write_one(index);
+    write_keys(&mut primary, &mut StdRng::seed_from_u64(2), 0..KEY_COUNT);
+    let exact_replies = primary.store.read(commands).replies;
     let mut calibrator = Calibrator::default();
     while let Some(step) = calibrator.run_step(&primary.store) {
         let maintenance = step.calibration.map(Maintenance::Calibration);
         primary.run_batch(&[], maintenance.as_slice());
     }
+    (primary, exact_replies)
+}
+
+#[test]
+fn use_fine_codes_only_if_they_allow_the_target_recall() {
+    for (target_recall, expected) in [(0.9, true), (0.995, false)] {
+        let (primary, _) = create_primary(
+            create_compressed_index(Compression::Sq4, target_recall),
+            &[],
+        );
+        let field = &get_index_info(&primary.store, "a").vector_fields[0];
+        assert_eq!(field.uses_fine_codes, expected, "{field:?}");
+        assert!(field.measured_recall.unwrap() >= target_recall, "{field:?}");
+    }
+}
+
+#[test]
+fn give_the_fine_distances_of_the_pinned_position_after_slots_are_reused() {
+    let mut random = StdRng::seed_from_u64(1);
+    let commands = Vec::from_iter((0..30).map(|_| generate_search(&mut random)));
+    let index = create_compressed_index(Compression::Sq8, DEFAULT_TARGET_RECALL);
+    let (mut primary, exact_replies) = create_primary(index, &commands);
     let store = create_store(3);
     primary.feed_follower(&store);
     let expected = store.read(&commands);
@@ -71,8 +93,7 @@ fn give_the_fine_distances_of_the_pinned_position_after_slots_are_reused() {
 
     let source = PinnedSource::pin_position(&store, &commands).unwrap();
     for first_key in (0..400).step_by(100) {
-        write_keys(&mut primary, first_key..first_key + 100);
-        primary.finish_background_work();
+        write_keys(&mut primary, &mut random, first_key..first_key + 100);
     }
     primary.feed_follower(&store);
     let slot_count = get_index_info(&store, "a").vector_fields[0].slot_count;
