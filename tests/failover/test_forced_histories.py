@@ -10,7 +10,14 @@ import pytest
 import redis
 from failover_load import change_voters, replace_disk, wait_for_voters
 
-from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
+from harness import (
+    Cluster,
+    Node,
+    kill_nodes,
+    kill_nodes_atomically,
+    wait_for_convergence,
+    wait_until,
+)
 from harness.checksum import compute_crc32c
 
 
@@ -33,7 +40,8 @@ def test_replace_a_longer_log_that_is_at_the_same_position(cluster: Cluster) -> 
     # Each rejoin adds log entries that take no position.
     for _ in range(4):
         follower.restart().wait_until_serving()
-    kill_nodes(voters)
+    # A new primary would write a record, which the forced history abandons.
+    kill_nodes_atomically(voters)
     force_failover(cluster, replica)
     replica.execute("HSET", "key", "field", "new")
 

@@ -1,7 +1,7 @@
 """Runs real vecgraft processes for black-box tests."""
 
 from harness.cluster import Cluster, wait_for_convergence
-from harness.node import Node, get_binary_path, kill_nodes
+from harness.node import Node, get_binary_path, kill_nodes, kill_nodes_atomically
 from harness.ports import allocate_port
 from harness.proxy import Proxy
 from harness.support import encode_vector, require_program, skip_test, wait_until
@@ -14,6 +14,7 @@ __all__ = [
     "encode_vector",
     "get_binary_path",
     "kill_nodes",
+    "kill_nodes_atomically",
     "require_program",
     "skip_test",
     "wait_for_convergence",

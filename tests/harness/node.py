@@ -191,9 +191,14 @@ class Node:
 
 
 def kill_nodes(nodes: Collection[Node]) -> None:
-    """Kills `nodes` at one instant: none of them sees another's exit and starts an election."""
+    """Kills `nodes` in order. The later ones can begin or win an election meanwhile."""
+    for node in nodes:
+        node.kill()
+
+
+def kill_nodes_atomically(nodes: Collection[Node]) -> None:
+    """Pauses all `nodes` before it kills any, for a test whose claim excludes an election."""
     for node in nodes:
         if node.is_running():
             node.pause()
-    for node in nodes:
-        node.kill()
+    kill_nodes(nodes)

@@ -6,7 +6,7 @@ import pytest
 from stored_keys import StoredKeys
 from volatile_disk import VolatileDisk
 
-from harness import Cluster, kill_nodes, wait_for_convergence
+from harness import Cluster, kill_nodes_atomically, wait_for_convergence
 from harness.raw_client import RawClient
 
 
@@ -36,7 +36,8 @@ def test_keep_acknowledged_writes_on_the_followers_alone(cluster: Cluster) -> No
     primary = cluster.start_group(voters)[0]
     keys = StoredKeys(primary)
     with keys.write_in_background(primary):
-        kill_nodes([primary, *voters])
+        # An election would fsync the logs of the followers before the power cut.
+        kill_nodes_atomically([primary, *voters])
     for disk in disks:
         disk.cut_power()
     shutil.rmtree(primary.data_directory)
