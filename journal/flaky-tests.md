@@ -35,3 +35,22 @@ was fixed and the test is unchanged: a subscription now publishes pending change
 - `test_answer_correctly_after_a_kill_with_own_old_and_empty_directory[late_transfer]` polled the proxy's byte count and then paused it. The rest of the transfer takes 200 ms, which the poll missed, so the replica already served. The proxy now pauses itself at that count. The assertion is unchanged.
 - `send_to_primary` in operations.md fell back to port 7202 for its check, but not for its command. If that node became the primary between the two queries, the command went to an empty port. The function now waits for a named primary.
 - `test_write_a_usable_checkpoint_after_a_failed_fsync` took fewer than four segments for a purged log. Once, four were rightly left, because their number depends on the batches and on the records after the checkpoint. It now waits for the removal of the first segment, which is what keeps a restart from replaying the whole log.
+
+## Two failures in one stalled minute
+
+`test_finish_the_sync_when_a_voter_fails[1-primary-pause]` and `test_serve_again_after_reads_failed_on_all_voters[2]` failed once, in the same
+minute of one run. Nodes then took 3 to 5 s to listen, and an fsync 0.9 s.
+
+- The first failed before its fault. All three proxies, which are threads of the test's process, forwarded nothing for 60 s, so each voter
+  found both others silent.
+- In the second, both voters were reloading their checkpoints, which creates and fsyncs files. Neither logged a line for the 10 s that the
+  test allows, and the nodes of the first test have gaps of 5 to 8 s at that time.
+
+Reading found no wait that could hang, and 44 and 125 runs at a load average of 300 passed. So did 20 runs with 1.5 to 6 s between the
+failures of the two voters. Neither the product nor the tests were changed.
+
+## Kills that race with an election
+
+Once an election fitted between two kills, `kill_nodes` began to pause all nodes first, which hid those races from 38 tests. It kills in
+turn again. With gaps of up to 70 ms (five runs of each test) and of up to 500 ms (two runs), one test failed: the new primary's record is
+rightly kept aside after a force. That test and the one of a power loss, whose logs an election would fsync, use `kill_nodes_atomically`.

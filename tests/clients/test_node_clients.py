@@ -1,6 +1,7 @@
 """node-redis, ioredis and iovalkey. The assertions on replies are in the .js files here."""
 
 import contextlib
+import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -110,7 +111,7 @@ def test_read_from_replica_only_once_it_serves(cluster: Cluster, name: str) -> N
     primary, proxy = cluster.start_proxied_primary()
     proxy.bytes_per_second = 200_000
     for number in range(20):
-        primary.execute("HSET", number, "f", bytes(1 << 20))
+        primary.execute("HSET", number, "f", os.urandom(1 << 20))
     replica = cluster.start_replica(proxy)
     wait_until(lambda: replica.address.encode() in primary.execute("NODES"), "the replica's status")
     with run_script(name, "replica", [primary]) as script:

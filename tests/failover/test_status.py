@@ -1,6 +1,7 @@
 """What the nodes report about a cluster that has lost members."""
 
 import json
+import os
 import subprocess
 from typing import Any
 
@@ -95,7 +96,7 @@ def test_say_why_a_replica_waits_when_no_node_is_the_primary(cluster: Cluster) -
 
 def test_name_no_primary_that_is_loading(cluster: Cluster, primary: Node) -> None:
     for number in range(100):
-        primary.execute("HSET", number, "f", bytes(1 << 20))
+        primary.execute("HSET", number, "f", os.urandom(1 << 20))
     replica = cluster.start_replica(primary).wait_until_serving()
     primary.kill()
     wait_until(lambda: replica.get_info()["master_link_status"] == "down", "the lost primary")

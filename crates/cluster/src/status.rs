@@ -200,6 +200,7 @@ impl Context {
             key_count: store.map_or(0, |store| store.get_key_count()),
             lag_ms: lag.as_millis() as u64,
             last_sync_mode: lifecycle.sync_mode,
+            last_sync_bytes: (self.transfer.get()).map_or(0, |own| own.get_first_stage_bytes()),
             rebuild_count: lifecycle.rebuild_count,
             holds_shared_graph: store.is_some_and(|store| store.holds_shared_graph()),
             local_vector_percent: match state {

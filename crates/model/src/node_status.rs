@@ -107,6 +107,8 @@ pub struct NodeStatus {
     pub key_count: u64,
     pub lag_ms: u64,
     pub last_sync_mode: SyncMode,
+    /// The chunk bytes of the last first stage, as they were on the wire.
+    pub last_sync_bytes: u64,
     pub rebuild_count: u64,
     /// False on a node that plans its own links after a rebuild.
     pub holds_shared_graph: bool,

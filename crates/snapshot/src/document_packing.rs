@@ -1,16 +1,42 @@
-//! Leaves repeated field names out of a documents chunk on the wire.
+//! Leaves repeated field names out of a key range on the wire, and groups its values by field, so that
+//! a compressor finds similar bytes together.
 //!
 //! ```text
-//! packed = entry*
-//! entry  = varint(byte_count << 1) document                               empty for a free slot
-//!        | varint(byte_count << 1 | 1) string(header) (field_header payload)*
+//! packed = string(entry*) string((field_header payload)*)*    the value columns
+//! entry  = varint(byte_count << 1) document
+//!        | varint(byte_count << 1 | 1) string(header)
 //! ```
 //!
-//! The second form has the field names of the last document in the first form. `byte_count` is that
-//! of the whole document.
+//! The second form has the field names of the last document in the first form. The value of its field
+//! `n` is the next one in column `n % VALUE_COLUMN_COUNT`. `byte_count` is that of the whole document.
 
 use vecgraft_state::document::Document;
 use vecgraft_state::varint::{push_string, push_varint, take_bytes, take_string, take_varint};
+
+/// More columns would each be too short for a Huffman table of their own.
+const VALUE_COLUMN_COUNT: usize = 16;
+/// Copying this many bytes takes two instructions, where a copy of variable length is a call.
+const SHORT_COPY_BYTES: usize = 16;
+
+/// Moves `byte_count` bytes from `input` to `output`.
+#[inline(always)]
+fn move_bytes(input: &mut &[u8], byte_count: usize, output: &mut Vec<u8>) -> Option<()> {
+    let first_bytes = input.first_chunk::<SHORT_COPY_BYTES>();
+    let bytes = input.split_off(..byte_count)?;
+    match first_bytes.filter(|_| byte_count <= SHORT_COPY_BYTES) {
+        Some(first_bytes) => {
+            output.extend_from_slice(first_bytes);
+            output.truncate(output.len() - SHORT_COPY_BYTES + byte_count);
+        }
+        None => output.extend_from_slice(bytes),
+    }
+    Some(())
+}
+
+#[inline(always)]
+fn move_value(input: &mut &[u8], output: &mut Vec<u8>) -> Option<()> {
+    move_bytes(input, take_value(&mut { *input })?.len(), output)
+}
 
 /// Removes one encoded item from `input` by calling `take`, and returns the item's bytes.
 #[inline]
@@ -31,66 +57,102 @@ fn take_value<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
     })
 }
 
-/// Replaces `names` by the encoded field names of `document`. A free slot leaves them unchanged.
-/// It stops at damage, equally on both sides, and leaves that for the loader to report.
-fn collect_names<'a>(document: &'a [u8], names: &mut Vec<&'a [u8]>) -> Option<()> {
-    let (_, mut fields) = Document::split_header(document)?;
-    names.clear();
-    while !fields.is_empty() {
-        names.push(take_encoded(&mut fields, take_string)?);
-        take_value(&mut fields)?;
-    }
-    Some(())
+/// The encoded field names of one document.
+#[derive(Default)]
+struct FieldNames<'a> {
+    /// Each name is the start of a slice that extends to the end of its document.
+    names: Vec<(&'a [u8], usize)>,
 }
 
-/// Returns `None`, after appending any bytes, unless the fields of `document` have `names`.
-#[inline]
-fn push_values(document: &[u8], names: &[&[u8]], output: &mut Vec<u8>) -> Option<()> {
-    let (header, mut fields) = Document::split_header(document)?;
-    push_varint(output, (document.len() as u64) << 1 | 1);
-    push_string(output, header);
-    for name in names {
-        fields = fields.strip_prefix(*name)?;
-        output.extend_from_slice(take_value(&mut fields)?);
+impl<'a> FieldNames<'a> {
+    /// It stops at damage, equally on both sides, and leaves that for the loader to report.
+    fn collect_names(&mut self, document: &'a [u8]) -> Option<()> {
+        let (_, mut fields) = Document::split_header(document)?;
+        self.names.clear();
+        while !fields.is_empty() {
+            let start = fields;
+            (self.names).push((start, take_encoded(&mut fields, take_string)?.len()));
+            take_value(&mut fields)?;
+        }
+        Some(())
     }
-    fields.is_empty().then_some(())
+
+    /// Returns the header and the fields of `document`, if those have these names.
+    #[inline]
+    fn match_document<'b>(&self, document: &'b [u8]) -> Option<(&'b [u8], &'b [u8])> {
+        let parts @ (_, mut fields) = Document::split_header(document)?;
+        for &(name, length) in &self.names {
+            let is_equal = (fields.split_off(..length)?.iter().zip(name)).all(|(a, b)| a == b);
+            is_equal.then(|| take_value(&mut fields))??;
+        }
+        fields.is_empty().then_some(parts)
+    }
 }
 
-/// Appends the packed form of a documents chunk.
-pub fn pack_documents(mut chunk: &[u8], output: &mut Vec<u8>) {
-    let mut names = Vec::new();
-    while let Some(document) = take_string(&mut chunk) {
-        let start = output.len();
-        if push_values(document, &names, output).is_none() {
-            output.truncate(start);
-            push_varint(output, (document.len() as u64) << 1);
-            output.extend_from_slice(document);
-            collect_names(document, &mut names);
+/// Holds the buffers of [`Self::pack_chunk`].
+#[derive(Default)]
+pub struct DocumentPacker {
+    entries: Vec<u8>,
+    columns: [Vec<u8>; VALUE_COLUMN_COUNT],
+}
+
+impl DocumentPacker {
+    /// Replaces a key range by its packed form. Returns the offset at which each column ends.
+    pub fn pack_chunk(&mut self, chunk: &mut Vec<u8>) -> Vec<usize> {
+        let (mut names, mut input) = (FieldNames::default(), &chunk[..]);
+        while let Some(document) = take_string(&mut input) {
+            let tag = (document.len() as u64) << 1;
+            let Some((header, mut fields)) = names.match_document(document) else {
+                push_varint(&mut self.entries, tag);
+                self.entries.extend_from_slice(document);
+                names.collect_names(document);
+                continue;
+            };
+            push_varint(&mut self.entries, tag | 1);
+            push_string(&mut self.entries, header);
+            for (index, &(_, length)) in names.names.iter().enumerate() {
+                fields = &fields[length..];
+                move_value(&mut fields, &mut self.columns[index % VALUE_COLUMN_COUNT]);
+            }
+        }
+        chunk.clear();
+        let columns = std::iter::once(&mut self.entries).chain(&mut self.columns);
+        Vec::from_iter(columns.filter(|column| !column.is_empty()).map(|column| {
+            push_string(chunk, column);
+            column.clear();
+            chunk.len()
+        }))
+    }
+}
+
+/// Appends the chunk that [`DocumentPacker::pack_chunk`] received. Returns `None` if `packed` is malformed.
+pub fn unpack_documents(mut packed: &[u8], output: &mut Vec<u8>) -> Option<()> {
+    let mut columns = [&[][..]; 1 + VALUE_COLUMN_COUNT];
+    for column in &mut columns {
+        if !packed.is_empty() {
+            *column = take_string(&mut packed)?;
         }
     }
-}
-
-/// Appends the chunk that [`pack_documents`] received. Returns `None` if `packed` is malformed.
-pub fn unpack_documents(mut packed: &[u8], output: &mut Vec<u8>) -> Option<()> {
-    let mut names = Vec::new();
-    while !packed.is_empty() {
-        let tag = take_varint(&mut packed)?;
+    let ([mut entries, mut columns @ ..], mut names) = (columns, FieldNames::default());
+    while !entries.is_empty() {
+        let tag = take_varint(&mut entries)?;
         push_varint(output, tag >> 1);
         let start = output.len();
         if tag & 1 == 0 {
-            let document = take_bytes(&mut packed, tag >> 1)?;
+            let document = take_bytes(&mut entries, tag >> 1)?;
             output.extend_from_slice(document);
-            collect_names(document, &mut names);
+            names.collect_names(document);
             continue;
         }
-        output.extend_from_slice(take_string(&mut packed)?);
-        for name in &names {
-            output.extend_from_slice(name);
-            output.extend_from_slice(take_value(&mut packed)?);
+        let header_bytes = take_varint(&mut entries)?;
+        move_bytes(&mut entries, header_bytes.try_into().ok()?, output)?;
+        for (index, &(mut name, length)) in names.names.iter().enumerate() {
+            move_bytes(&mut name, length, output)?;
+            move_value(&mut columns[index % VALUE_COLUMN_COUNT], output)?;
         }
         ((output.len() - start) as u64 == tag >> 1).then_some(())?;
     }
-    Some(())
+    (packed.is_empty() && columns.iter().all(|column| column.is_empty())).then_some(())
 }
 
 #[cfg(test)]
@@ -122,8 +184,9 @@ mod tests {
     }
 
     fn pack_and_compare(chunk: &[u8]) -> Vec<u8> {
-        let (mut packed, mut unpacked) = (Vec::new(), Vec::new());
-        pack_documents(chunk, &mut packed);
+        let (mut packed, mut unpacked) = (chunk.to_vec(), Vec::new());
+        let column_ends = DocumentPacker::default().pack_chunk(&mut packed);
+        assert_eq!(column_ends.last(), Some(&packed.len()));
         unpack_documents(&packed, &mut unpacked).unwrap();
         assert_eq!(unpacked, chunk);
         packed
@@ -137,6 +200,14 @@ mod tests {
             packed.windows(5).filter(|bytes| bytes == b"title").count(),
             1
         );
+    }
+
+    #[test]
+    fn restore_documents_with_more_fields_than_columns() {
+        let names = Vec::from_iter((0..40).map(|index| "n".repeat(index)));
+        pack_and_compare(&create_chunk(
+            &[&Vec::from_iter(names.iter().map(String::as_str))[..]; 3],
+        ));
     }
 
     #[test]

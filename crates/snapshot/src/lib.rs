@@ -38,7 +38,7 @@ mod sections;
 
 pub use adopt::{AdoptGraph, LinkLoader};
 pub use chunk::ChunkId;
-pub use document_packing::{pack_documents, unpack_documents};
+pub use document_packing::{DocumentPacker, unpack_documents};
 pub use error::SnapshotError;
 pub use export::{ExportSnapshot, VectorTableHandle};
 pub use graph_header::GraphHeader;

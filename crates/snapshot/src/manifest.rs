@@ -244,6 +244,12 @@ impl Manifest {
         self.0.scope == Scope::FirstStage && self.find_code_section(table_id, false).is_some()
     }
 
+    /// Returns whether a chunk holds the rows of a table that belongs to no index, such as payload.
+    pub fn is_unindexed_data(&self, chunk_id: ChunkId) -> bool {
+        matches!(chunk_id, ChunkId::Vectors { table_id, .. }
+            if self.0.catalog.find_table(table_id).is_some_and(|entry| !entry.is_indexed))
+    }
+
     pub(crate) fn find_code_section(
         &self,
         table_id: TableId,

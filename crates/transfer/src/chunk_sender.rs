@@ -5,6 +5,7 @@
 
 use crate::buffer_pool::MAX_PART_BYTES;
 use crate::chunk_source::ChunkSource;
+use crate::compression::compress_sections;
 use crate::large_document::send_large_document;
 use crate::member::Member;
 use crate::packing::{is_packable, pack_chunk};
@@ -15,9 +16,10 @@ use crate::protocol::{
     SEND_TIMEOUT, send_chunk_bytes,
 };
 use crate::{Transfer, TransferError};
+use std::cell::RefCell;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
-use vecgraft_store::{ChunkId, ChunkPart, SnapshotError};
+use vecgraft_store::{ChunkId, ChunkPart, DocumentPacker, SnapshotError};
 use vecgraft_threads::roles;
 use vecgraft_transport::PeerConnection;
 
@@ -34,6 +36,11 @@ const FIRST_STAGE_TIMEOUT: Duration = Duration::from_millis(100);
 const PAUSE_FACTOR: u32 = 8;
 /// A third of the receiver's timeout.
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+
+thread_local! {
+    static PACKER: RefCell<DocumentPacker> = RefCell::default();
+    static COMPRESSION_BUFFER: RefCell<Vec<u8>> = RefCell::default();
+}
 
 #[derive(PartialEq)]
 enum SendPriority {
@@ -178,13 +185,24 @@ fn read_part(
         Err(TransferError::Refused(refusal)) => return Err(refusal),
         Err(error) => return Err(Refusal::Unavailable(error.to_string())),
     };
-    if is_packable(request.chunk_id) {
-        pack_chunk(buffer);
-    } else if matches!(request.chunk_id, ChunkId::KeyRange { .. }) {
-        let mut packed = Vec::with_capacity(buffer.len());
-        vecgraft_store::pack_documents(buffer, &mut packed);
-        *buffer = packed;
-    }
+    let section_ends = match request.chunk_id {
+        ChunkId::KeyRange { .. } => Some(PACKER.with_borrow_mut(|own| own.pack_chunk(buffer))),
+        chunk_id if is_packable(chunk_id) => {
+            pack_chunk(buffer);
+            None
+        }
+        chunk_id => (source.manifest.is_unindexed_data(chunk_id)).then(|| vec![buffer.len()]),
+    };
+    let uncompressed_bytes = match section_ends.filter(|_| request.prefers_compression) {
+        Some(ends) => COMPRESSION_BUFFER
+            .with_borrow_mut(|output| compress_sections(buffer, &ends, output))
+            .map_err(|error| Refusal::Unavailable(error.to_string()))?,
+        None => None,
+    };
     let payload = Payload::describe_bytes(buffer);
-    Ok(ChunkHeader::Part { bounds, payload })
+    Ok(ChunkHeader::Part {
+        bounds,
+        payload,
+        uncompressed_bytes,
+    })
 }

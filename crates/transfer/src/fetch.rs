@@ -53,7 +53,7 @@ impl Fetch {
 
     /// Loads every chunk, and builds the key tables and filter indexes.
     pub async fn run(self) -> Result<LoadedStore, TransferError> {
-        let transfer = self.transfer.clone();
+        let (transfer, member) = (self.transfer.clone(), self.member.clone());
         let result = self.fill_sink().await;
         if result.as_ref().is_err_and(TransferError::is_donor_suspect) {
             transfer.scrub_donors().await;
@@ -61,6 +61,8 @@ impl Fetch {
         let ChunkSink::Snapshot(loader) = result? else {
             unreachable!("begin_fetch creates a snapshot loader");
         };
+        (transfer.first_stage_bytes).store(member.wire_bytes.load(Relaxed), Relaxed);
+        drop(member);
         let finish = tokio::task::spawn_blocking(move || loader.finish());
         Ok(finish.await.map_err(std::io::Error::other)??)
     }
@@ -113,6 +115,7 @@ impl Fetch {
             let _ = tokio::time::timeout(TICK_INTERVAL, member.changed.notified()).await;
             let busy_duration = std::mem::take(&mut *member.busy_duration.lock());
             budget.record_period(tick_time.elapsed(), busy_duration);
+            (member.is_link_limited).store(budget.is_link_limited(), Relaxed);
             // Time for which this process was paused is not the sources' fault.
             let tick_duration = tick_time.elapsed().min(RECEIVE_TIMEOUT);
             idle_duration += tick_duration;
@@ -166,6 +169,7 @@ impl Fetch {
         let received_bytes: u64 = bytes_by_source.iter().map(|(_, count)| count).sum();
         tracing::info!(
             total_bytes = self.member.manifest.get_total_bytes(),
+            wire_bytes = self.member.wire_bytes.load(Relaxed),
             elapsed_ms = self.member.start_time.elapsed().as_millis() as u64,
             received_bytes,
             ?bytes_by_source,

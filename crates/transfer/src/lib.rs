@@ -15,6 +15,7 @@ mod adoption;
 mod buffer_pool;
 mod chunk_sender;
 mod chunk_source;
+mod compression;
 mod error;
 mod fetch;
 mod join;

@@ -42,6 +42,8 @@ pub struct Member {
     pub schedule: UnfairMutex<Schedule>,
     pub admission: UnfairMutex<Admission>,
     pub loaded_bytes: AtomicU64,
+    /// The chunk bytes as they arrived: packed or compressed, and with repetitions.
+    pub wire_bytes: AtomicU64,
     relayed_chunk_count: AtomicU64,
     /// Set by each read of a chunk's bytes, and cleared at each tick.
     pub has_progress: AtomicBool,
@@ -49,6 +51,8 @@ pub struct Member {
     pub has_busy_source: AtomicBool,
     /// Time that connections spent on chunks other than receiving them, since the last tick.
     pub busy_duration: UnfairMutex<Duration>,
+    /// As of the last tick, the fetch waits for the link more than for a core on either end.
+    pub is_link_limited: AtomicBool,
     pub last_error: UnfairMutex<String>,
     /// A failure to load a chunk that arrived intact. It ends the fetch.
     pub load_error: UnfairMutex<Option<TransferError>>,
@@ -90,10 +94,12 @@ impl Member {
             schedule: UnfairMutex::new(schedule),
             admission: UnfairMutex::new(Admission::for_relay()),
             loaded_bytes: AtomicU64::new(loaded_bytes),
+            wire_bytes: AtomicU64::new(0),
             relayed_chunk_count: AtomicU64::new(0),
             has_progress: AtomicBool::new(false),
             has_busy_source: AtomicBool::new(false),
             busy_duration: UnfairMutex::default(),
+            is_link_limited: AtomicBool::new(true),
             last_error: UnfairMutex::new("none".to_owned()),
             load_error: UnfairMutex::default(),
             changed: Notify::new(),

@@ -128,6 +128,8 @@ pub struct PartRequest {
     /// The receiver has the documents of a key range before this rank.
     pub first_rank: KeyRank,
     pub needs_offer: bool,
+    /// The link limits the receiver's fetch.
+    pub prefers_compression: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -143,6 +145,8 @@ pub enum ChunkHeader {
     Part {
         bounds: PartBounds,
         payload: Payload,
+        /// Present if the payload is compressed.
+        uncompressed_bytes: Option<usize>,
     },
     /// The next document of a key range alone. See `large_document.rs`.
     LargeDocument(LargeDocument),

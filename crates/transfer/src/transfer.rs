@@ -11,7 +11,7 @@ use crate::swarm::SwarmRegistry;
 use crate::unfair_mutex::UnfairMutex;
 use crate::{Fetch, TransferError};
 use parking_lot::Mutex;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 use tokio::sync::{RwLock, Semaphore};
@@ -49,6 +49,7 @@ pub struct Transfer {
     pub(crate) join_lock: RwLock<()>,
     /// The state of the latest fetch.
     pub(crate) member: Mutex<Weak<Member>>,
+    pub(crate) first_stage_bytes: AtomicU64,
 }
 
 impl Transfer {
@@ -74,6 +75,7 @@ impl Transfer {
             scrub_lock: Mutex::default(),
             join_lock: RwLock::default(),
             member: Mutex::default(),
+            first_stage_bytes: AtomicU64::new(0),
         })
     }
 
@@ -121,6 +123,11 @@ impl Transfer {
             total_bytes: member.manifest.get_total_bytes(),
             elapsed_ms: member.start_time.elapsed().as_millis() as u64,
         })
+    }
+
+    /// Returns the chunk bytes that the last complete first stage had on the wire, or 0.
+    pub fn get_first_stage_bytes(&self) -> u64 {
+        self.first_stage_bytes.load(Relaxed)
     }
 
     fn get_member(&self) -> Option<Arc<Member>> {

@@ -4,6 +4,7 @@
 //! connection goes to another one.
 
 use crate::TransferError;
+use crate::compression::decompress_sections;
 use crate::large_document::receive_large_document;
 use crate::member::Member;
 use crate::packing::{is_packable, unpack_chunk};
@@ -175,6 +176,7 @@ impl<'a> Worker<'a> {
             chunk_index,
             first_rank: first_rank.unwrap_or_default(),
             needs_offer: self.member.schedule.lock().needs_offer(self.source_index),
+            prefers_compression: self.member.is_link_limited.load(Relaxed),
         };
         self.pending_requests.push_back((request, Instant::now()));
         Ok(self.connection.send(&ChunkRequest::Part(request)).await?)
@@ -202,20 +204,34 @@ impl<'a> Worker<'a> {
             ChunkHeader::LargeDocument(document) => {
                 let (entry, upper_bound) =
                     receive_large_document(connection, window, document, record_progress).await?;
+                member.wire_bytes.fetch_add(entry.len() as u64, Relaxed);
                 load_time = Instant::now();
                 let _guard = member.large_document_lock.lock();
                 member.load_part(request, self.role, document.get_bounds(upper_bound), &entry)?;
                 drop(entry);
             }
-            ChunkHeader::Part { bounds, payload } => {
+            ChunkHeader::Part {
+                bounds,
+                payload,
+                uncompressed_bytes,
+            } => {
                 if self.role == SourceRole::Relay {
                     *buffer = member.relay_buffers.take_buffer();
                 }
                 let bytes =
                     receive_chunk_bytes(connection, window, payload, buffer, record_progress)
                         .await?;
+                member.wire_bytes.fetch_add(payload.byte_count, Relaxed);
                 load_time = Instant::now();
-                load_packed_part(member, request, self.role, bounds, bytes)?;
+                match uncompressed_bytes {
+                    Some(byte_count) => {
+                        let mut packed = member.relay_buffers.take_buffer();
+                        decompress_sections(bytes, byte_count, &mut packed)?;
+                        load_packed_part(member, request, self.role, bounds, &packed)?;
+                        member.relay_buffers.return_buffer(packed);
+                    }
+                    None => load_packed_part(member, request, self.role, bounds, bytes)?,
+                }
                 if self.role == SourceRole::Relay {
                     member.relay_buffers.return_buffer(std::mem::take(buffer));
                 }

@@ -178,6 +178,7 @@ fn write_replication_section(text: &mut InfoText, server: &Server, status: &Node
     text.write_field("shard_count", status.shard_count);
     text.write_field("lag_ms", status.lag_ms);
     text.write_field("last_sync_mode", status.last_sync_mode.get_name());
+    text.write_field("last_sync_bytes", status.last_sync_bytes);
     text.write_field(
         "durability",
         if status.is_durable {

@@ -15,6 +15,8 @@ const MAX_CONNECTION_COUNT: usize = 32;
 const SPARE_CONNECTION_COUNT: f64 = 2.0;
 /// Above 1, so that the budget grows until the link or the cores are the limit.
 const CONNECTIONS_PER_BUSY_CONNECTION: f64 = 2.0;
+/// The rest of the connections then keep the link busy.
+const MAX_LINK_LIMITED_BUSY_FRACTION: f64 = 2.0 / 3.0;
 /// Time constant of the average.
 const SMOOTHING_PERIOD: Duration = Duration::from_millis(30);
 
@@ -35,6 +37,11 @@ impl ConnectionBudget {
 
     pub fn get_count(&self) -> usize {
         self.count
+    }
+
+    /// Returns whether more CPU time for each chunk, on either end, would not slow the fetch.
+    pub fn is_link_limited(&self) -> bool {
+        self.mean_busy_count < MAX_LINK_LIMITED_BUSY_FRACTION * self.max_count as f64
     }
 
     /// `busy_duration` is the sum over all connections during the last `period`.
@@ -64,9 +71,12 @@ mod tests {
             budget.record_period(PERIOD, PERIOD.mul_f64(0.6 * budget.get_count() as f64));
         }
         assert_eq!(budget.get_count(), 16);
+        (0..20).for_each(|_| budget.record_period(PERIOD, 14 * PERIOD));
+        assert!(!budget.is_link_limited());
         for _ in 0..20 {
             budget.record_period(PERIOD, PERIOD / 2);
         }
         assert!(budget.get_count() < 2 * MIN_CONNECTION_COUNT);
+        assert!(budget.is_link_limited());
     }
 }

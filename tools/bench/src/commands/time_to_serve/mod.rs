@@ -9,8 +9,8 @@ pub use options::{ShardPair, TimeToServeOptions};
 pub use results::{ReplicaResult, TrialResult};
 
 use crate::check::{CheckOptions, check_history};
-use crate::history::get_time_us;
 use crate::history::trend::measure_trend;
+use crate::history::{ABSENT, get_time_us};
 use crate::process::{LocalCluster, NodeConfig, Placement, Signal, remove_directory};
 use crate::raw_copy::measure_raw_copy;
 use crate::summary::{print_summary, wait_with_progress};
@@ -115,6 +115,8 @@ fn run_trial(
     )?;
     let raw_bytes =
         schema::compute_raw_bytes(&recording.shared.dataset, &recording.initial_documents);
+    let documents = recording.initial_documents.iter();
+    let document_count = documents.filter(|document| document.row != ABSENT).count();
     let raw_copy_time = measure_fastest_raw_copy(local, options, raw_bytes)?;
     if let Some(network) = &local.network {
         if let Some(mbit) = options.slow_replica_mbit_per_second {
@@ -207,6 +209,8 @@ fn run_trial(
     recording.collect_tasks(observers);
     recording.record_final_digests(&local.list_running_nodes(), DIGEST_TIMEOUT)?;
     recording.record_audits(&[replicas.start], false)?;
+    let read_sync_bytes = |node| cluster.fetch_info(node)?.get_integer("last_sync_bytes");
+    let first_stage_bytes: Result<u64> = replicas.clone().map(read_sync_bytes).sum();
     local.stop_nodes(replicas.clone(), Signal::SIGKILL)?;
     remove_replica_directories(local)?;
 
@@ -238,7 +242,7 @@ fn run_trial(
     );
     let recall_samples = check.recalls.iter().flat_map(|recall| &recall.samples);
     let trend = measure_trend(&history, recall_samples);
-    let result = TrialResult::new(
+    let mut result = TrialResult::new(
         pair,
         (raw_bytes, raw_copy_time),
         primary_result,
@@ -247,6 +251,10 @@ fn run_trial(
         generators,
         check,
     );
+    if let Ok(byte_count) = first_stage_bytes {
+        let mean_bytes = byte_count as f64 / options.replica_count as f64;
+        result.set_first_stage(mean_bytes, document_count, options.link_mbit_per_second);
+    }
     Ok(TrialResult {
         warm_up,
         trend,

@@ -316,6 +316,11 @@ pub struct TrialResult {
     /// Of the slowest replica. `None` unless every replica held its lag and search rate.
     pub time_to_serve_seconds: Option<f64>,
     pub ratio_to_raw_copy: Option<f64>,
+    /// The mean over the replicas. `None` if the server does not report it.
+    pub first_stage_bytes_per_document: Option<f64>,
+    /// The time of those bytes at `--link-mbit`.
+    pub first_stage_wire_seconds: Option<f64>,
+    pub ratio_to_wire_time: Option<f64>,
     /// Of the slowest replica. `None` unless every replica reported that it holds all vectors.
     pub all_vectors_seconds: Option<f64>,
     pub all_vectors_ratio_to_raw_copy: Option<f64>,
@@ -355,9 +360,25 @@ impl TrialResult {
             raw_copy_seconds,
             time_to_serve_seconds,
             ratio_to_raw_copy: time_to_serve_seconds.map(|seconds| seconds / raw_copy_seconds),
+            first_stage_bytes_per_document: None,
+            first_stage_wire_seconds: None,
+            ratio_to_wire_time: None,
             all_vectors_seconds,
             all_vectors_ratio_to_raw_copy: all_vectors_seconds
                 .map(|seconds| seconds / raw_copy_seconds),
         }
+    }
+
+    pub fn set_first_stage(
+        &mut self,
+        byte_count: f64,
+        document_count: usize,
+        link_mbit: Option<u32>,
+    ) {
+        let wire_seconds = link_mbit.map(|mbit| byte_count * 8e-6 / f64::from(mbit));
+        self.first_stage_bytes_per_document = Some(byte_count / document_count as f64);
+        self.first_stage_wire_seconds = wire_seconds;
+        self.ratio_to_wire_time =
+            (self.time_to_serve_seconds.zip(wire_seconds)).map(|(total, wire)| total / wire);
     }
 }
