@@ -49,6 +49,7 @@ product as it is.
 - [Reachability, equal vectors and inner products](graph-reachability.md)
 - [Finding every stored vector: an audit, pinned links and long vectors](graph-audit.md)
 - [Backfill and drops: logical at one position, physical in the background](catalog-versions-and-sweep.md)
+- [`WATCH` without state on the primary](watch.md)
 - [Searching a batch's neighbors ahead of its plan](write-lookahead.md)
 - [Shortening the serial path of a small batch](write-serial-path.md)
 - [Planning batches while earlier ones commit](planning-ahead.md)
@@ -70,6 +71,7 @@ product as it is.
 - [Convergence, links between clusters, and the recall promise measured as a whole](recall-convergence.md)
 - [Recall with placeholders, across data, metrics, shares and orders](placeholder-matrix.md)
 - [Aggregation: one row pipeline, fed from columns or from hits](aggregation.md)
+- [GEO fields as numbers](geo.md)
 - [Filter rows: the same answer on every node](filter-rows.md)
 - [Query plans without cliffs](query-plans.md)
 - [Answering at one position: a publish lock and a ring of changes](publish-lock.md)

@@ -1,8 +1,9 @@
 //! Builds a segment in one pass over its documents, which lie scattered in memory.
 
 use crate::analyzer::StopWords;
+use crate::field_types::parse_field_number;
 use crate::index::FilterIndex;
-use crate::numeric_index::{NumericIndexBuilder, parse_numeric};
+use crate::numeric_index::NumericIndexBuilder;
 use crate::segment::*;
 use crate::sort_bounds::{BlockBounds, KeyEncoder, SortPrefix};
 use crate::term_batch::TermBatch;
@@ -73,7 +74,9 @@ impl FieldBuilder {
                 Default::default(),
                 Default::default(),
             ),
-            FieldKind::Numeric => Self::Numeric(Default::default(), Default::default()),
+            FieldKind::Numeric | FieldKind::Geo => {
+                Self::Numeric(Default::default(), Default::default())
+            }
             FieldKind::Vector(_) if is_required => Self::RequiredVector,
             FieldKind::Vector(_) => Self::Vector(Default::default()),
         }
@@ -116,7 +119,10 @@ impl FieldBuilder {
                 }
             }
             Self::Numeric(numbers, present) => {
-                if let Some(number) = document.get_value(identifier).and_then(parse_numeric) {
+                if let Some(number) = document
+                    .get_value(identifier)
+                    .and_then(|value| parse_field_number(&definition.kind, value))
+                {
                     numbers.push_value(offset, number);
                     present.insert_offset(offset);
                 }

@@ -2,7 +2,7 @@
 
 use crate::document_match::matches_predicate;
 use crate::predicate::{CompiledFilter, Predicate};
-use crate::reader::IndexReader;
+use crate::reader::{IndexReader, find_listed_rows};
 use crate::segment::*;
 use roaring::RoaringBitmap;
 use vecgraft_model::IndexDefinition;
@@ -88,8 +88,8 @@ pub(crate) fn count_rows(
         Predicate::Terms { field_index, .. }
         | Predicate::Numeric { field_index, .. }
         | Predicate::Missing { field_index } => field_index,
-        Predicate::VectorRange { range_index } => {
-            return (reader.get_range_matches(range_index))
+        Predicate::VectorRange { .. } | Predicate::Keys(_) => {
+            return find_listed_rows(reader, predicate)
                 .map_or(0, |rows| rows.range_cardinality(segment_rows));
         }
         _ => index.get_member_field_index(),

@@ -2,7 +2,8 @@
 //!
 //! Invariant: the result equals that of an index that holds the document.
 
-use crate::numeric_index::{encode_key, parse_numeric_key};
+use crate::field_types::parse_field_key;
+use crate::numeric_index::encode_key;
 use crate::predicate::{CompiledFilter, Predicate};
 use crate::segment::{DocumentFields, get_expiry, visit_terms};
 use crate::term_index::Term;
@@ -41,6 +42,8 @@ pub(crate) fn matches_predicate(
     let matches = |operand| matches_predicate(operand, definition, document, is_in_range);
     let get_value =
         |field_index: usize| document.get_value(&definition.fields[field_index].identifier);
+    let get_kind = |field_index: usize| &definition.fields[field_index].kind;
+    let get_key = |field_index| parse_field_key(get_kind(field_index), get_value(field_index)?);
     match predicate {
         Predicate::And(operands) => operands.iter().all(matches),
         Predicate::Or(operands) => operands.iter().any(matches),
@@ -54,15 +57,21 @@ pub(crate) fn matches_predicate(
         Predicate::Numeric { field_index, keys } if *field_index == definition.fields.len() => {
             get_expiry(document).is_some_and(|time| keys.contains_key(encode_key(time)))
         }
-        Predicate::Numeric { field_index, keys } => (get_value(*field_index)
-            .and_then(parse_numeric_key))
-        .is_some_and(|key| keys.contains_key(key)),
+        Predicate::Numeric { field_index, keys } => {
+            get_key(*field_index).is_some_and(|key| keys.contains_key(key))
+        }
         Predicate::Missing { field_index } => match definition.fields[*field_index].kind {
             FieldKind::Vector(_) => {
                 !document.has_vector(&definition.fields[*field_index].identifier)
             }
+            ref kind if kind.has_numbers() => get_key(*field_index).is_none(),
             _ => get_value(*field_index).is_none(),
         },
+        Predicate::Value { field_index, check } => get_value(*field_index)
+            .is_some_and(|value| check.matches_value(get_kind(*field_index), value)),
+        Predicate::Keys(keys) => keys
+            .binary_search_by_key(&document.get_key(), |key| key)
+            .is_ok(),
         Predicate::VectorRange { range_index } => is_in_range(*range_index),
     }
 }

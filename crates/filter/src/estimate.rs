@@ -30,7 +30,7 @@ pub(crate) fn combine_counts<'a>(
             member_count
                 * combine_fractions(predicate, predicate.get_operands().iter().map(get_fraction))
         }
-        Predicate::Phrase { .. } => member_count,
+        Predicate::Phrase { .. } | Predicate::Value { .. } => member_count,
         _ => count_leaf(predicate),
     };
     count.clamp(0.0, member_count)
@@ -117,7 +117,7 @@ impl CountEstimates {
             Predicate::Or(_) | Predicate::Not(_) => {
                 (combine_operands(|own| own.match_count), listed_counts.sum())
             }
-            Predicate::Phrase { .. } => (member_count, member_count),
+            Predicate::Phrase { .. } | Predicate::Value { .. } => (member_count, member_count),
             _ => [count_leaf(predicate).min(member_count); 2].into(),
         };
         let sketch_match_count = match (predicate, predicate.get_operands()) {

@@ -10,7 +10,7 @@ use crate::estimate::combine_counts;
 use crate::key_ranges::KeyRanges;
 use crate::postings::Postings;
 use crate::predicate::{CompiledFilter, Predicate};
-use crate::reader::{IndexReader, open_segment};
+use crate::reader::{IndexReader, find_listed_rows, open_segment};
 use crate::row_check::retain_rows;
 use crate::rows::{MAX_LIST_LENGTH, RowBits, RowUnion, Rows, retain_listed, sort_rows};
 use crate::segment::{SEGMENT_ROW_COUNT, Segment, get_segment_rows};
@@ -193,10 +193,11 @@ impl<'a, Reader: IndexReader> Evaluator<'a, Reader> {
                 (segment.fields[*field_index].read().get_present_rows())
                     .map_or(0, |rows| member_count.saturating_sub(rows.len()) as usize)
             }),
-            Predicate::VectorRange { range_index } => (self.reader.get_range_matches(*range_index))
-                .map_or(0, |rows| {
+            Predicate::VectorRange { .. } | Predicate::Keys(_) => {
+                find_listed_rows(self.reader, predicate).map_or(0, |rows| {
                     rows.range_cardinality(get_segment_rows(self.segment_index)) as usize
-                }),
+                })
+            }
             _ => SEGMENT_ROW_COUNT as usize,
         }
     }
@@ -228,8 +229,8 @@ impl<'a, Reader: IndexReader> Evaluator<'a, Reader> {
                     None => rows.restrict_to_bitmap(no_rows, is_negated),
                 }
             }),
-            Predicate::VectorRange { range_index } => {
-                let matches = self.reader.get_range_matches(*range_index);
+            Predicate::VectorRange { .. } | Predicate::Keys(_) => {
+                let matches = find_listed_rows(self.reader, predicate);
                 rows.restrict_to_bitmap(matches.unwrap_or(no_rows), is_negated)
             }
             Predicate::Terms { field_index, terms } if terms.get_terms().len() == 1 => self
@@ -260,7 +261,10 @@ impl<'a, Reader: IndexReader> Evaluator<'a, Reader> {
                     }
                 })
             }
-            Predicate::Terms { .. } | Predicate::Numeric { .. } | Predicate::Phrase { .. } => {
+            Predicate::Terms { .. }
+            | Predicate::Numeric { .. }
+            | Predicate::Phrase { .. }
+            | Predicate::Value { .. } => {
                 let mut rows = rows.into_list();
                 retain_rows(self.reader, predicate, is_negated, &mut rows);
                 Rows::List(rows)

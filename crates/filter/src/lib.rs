@@ -1,4 +1,4 @@
-//! Indexes of TAG, NUMERIC and TEXT fields, and predicates over them.
+//! Indexes of TAG, NUMERIC, GEO and TEXT fields, and predicates over them.
 //!
 //! A [`FilterIndex`] covers documents of one search index, each named by a row number that the
 //! caller chooses. It is derived state: every result, estimates and order included, is a function
@@ -14,8 +14,10 @@ mod estimate;
 mod evaluation;
 mod expansion;
 mod field_reader;
+mod field_types;
 mod fingerprint;
 mod frequencies;
+mod geo;
 pub mod growth;
 mod index;
 mod key_ranges;
@@ -45,6 +47,8 @@ pub use counts::{ChangedRows, NoChanges};
 pub use estimate::CountEstimates;
 pub use expansion::Expansions;
 pub use field_reader::FieldReader;
+pub use field_types::{check_field_value, parse_field_key};
+pub use geo::{compute_distance_meters, parse_point};
 pub use index::FilterIndex;
 pub use numeric_index::{decode_numeric_key, parse_numeric, parse_numeric_key};
 pub use predicate::{CompiledFilter, RangeClause, find_field_index};

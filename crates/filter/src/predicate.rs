@@ -3,6 +3,8 @@
 
 use crate::analyzer::StopWords;
 use crate::expansion::{Expansions, Pattern};
+use crate::field_types::ValueCheck;
+use crate::geo::Circle;
 use crate::key_ranges::KeyRanges;
 use crate::numeric_index::{ABSENT_KEY, ALL_KEYS, encode_key_range};
 use crate::segment::convert_expiry;
@@ -46,6 +48,13 @@ pub(crate) enum Predicate {
     VectorRange {
         range_index: usize,
     },
+    /// It is in an `And` with a condition that implies that the row has the field.
+    Value {
+        field_index: usize,
+        check: ValueCheck,
+    },
+    /// True for the documents with these sorted keys.
+    Keys(Vec<Bytes>),
 }
 
 impl Predicate {
@@ -89,7 +98,11 @@ impl Predicate {
             Self::And(operands) => operands.iter().any(Self::implies_membership),
             Self::Or(operands) => operands.iter().all(Self::implies_membership),
             Self::Terms { .. } | Self::Phrase { .. } | Self::Numeric { .. } => true,
-            Self::Not(_) | Self::Missing { .. } | Self::VectorRange { .. } => false,
+            Self::Not(_)
+            | Self::Missing { .. }
+            | Self::VectorRange { .. }
+            | Self::Value { .. }
+            | Self::Keys(_) => false,
         }
     }
 }
@@ -267,6 +280,16 @@ impl Compiler<'_> {
         filter: &Filter,
         is_negated: bool,
     ) -> Result<Option<Predicate>, CommandError> {
+        if let Filter::Tag { attribute, .. }
+        | Filter::PartialTag { attribute, .. }
+        | Filter::Numeric { attribute, .. }
+        | Filter::Geo { attribute, .. }
+        | Filter::Missing { attribute } = filter
+            && !self.definition.fields[find_field_index(self.definition, attribute)?]
+                .is_searchable()
+        {
+            return Ok(Some(Predicate::Or(Vec::new())));
+        }
         Ok(Some(match filter {
             Filter::All => Predicate::And(Vec::new()),
             Filter::And(operands) | Filter::Or(operands) => {
@@ -297,8 +320,14 @@ impl Compiler<'_> {
             Filter::Tag { attribute, tags } => {
                 let (field_index, is_case_sensitive) = self.find_tag_field(attribute)?;
                 let create_term = |tag: &Bytes| Term::new(&normalize_tag(tag, is_case_sensitive));
-                let terms = tags.iter().map(create_term).collect();
-                Predicate::Terms { field_index, terms }
+                let terms: TermSet = tags.iter().map(create_term).collect();
+                let empty_check =
+                    (terms.find_index(b"")).and_then(|_| self.compile_empty_check(field_index));
+                let lookup = Predicate::Terms { field_index, terms };
+                match empty_check {
+                    Some(check) => Predicate::unite_operands([lookup, check]),
+                    None => lookup,
+                }
             }
             Filter::PartialTag {
                 attribute,
@@ -327,6 +356,24 @@ impl Compiler<'_> {
                 phrase,
                 form,
             } => return self.compile_text(attributes, phrase, *form),
+            Filter::Geo {
+                attribute,
+                center,
+                radius_meters,
+            } => {
+                let field_index = self.find_typed_field(attribute, "GEO")?;
+                let (circle, keys) = Circle::cover_circle(*center, *radius_meters);
+                let check = ValueCheck::InCircle(Box::new(circle));
+                Predicate::And(vec![
+                    Predicate::Numeric { field_index, keys },
+                    Predicate::Value { field_index, check },
+                ])
+            }
+            Filter::Keys(keys) => {
+                let mut keys = keys.clone();
+                keys.sort_unstable();
+                Predicate::Keys(keys)
+            }
             Filter::Missing { attribute } => Predicate::Missing {
                 field_index: find_field_index(self.definition, attribute)?,
             },
@@ -351,6 +398,14 @@ impl Compiler<'_> {
         }))
     }
 
+    /// Returns the condition that a field is empty, if it has `INDEXEMPTY`.
+    pub fn compile_empty_check(&self, field_index: usize) -> Option<Predicate> {
+        let has_field = Predicate::negate_operand(Predicate::Missing { field_index });
+        let check = ValueCheck::IsEmpty;
+        (self.definition.fields[field_index].options.indexes_empty)
+            .then(|| Predicate::And(vec![has_field, Predicate::Value { field_index, check }]))
+    }
+
     /// Returns the index of a TAG field, and whether it is case-sensitive.
     fn find_tag_field(&self, attribute: &[u8]) -> Result<(usize, bool), CommandError> {
         let field_index = self.find_typed_field(attribute, "TAG")?;
@@ -370,12 +425,7 @@ impl Compiler<'_> {
         expected_type: &str,
     ) -> Result<usize, CommandError> {
         let field_index = find_field_index(self.definition, attribute)?;
-        let actual_type = match self.definition.fields[field_index].kind {
-            FieldKind::Tag { .. } => "TAG",
-            FieldKind::Numeric => "NUMERIC",
-            FieldKind::Text => "TEXT",
-            FieldKind::Vector(_) => "VECTOR",
-        };
+        let actual_type = self.definition.fields[field_index].kind.get_type_name();
         if actual_type != expected_type {
             return Err(CommandError::Invalid(format!(
                 "field '{}' has type {actual_type}, but the query uses it as {expected_type}",

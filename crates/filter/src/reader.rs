@@ -4,6 +4,7 @@
 //! exact for every row that did not change meanwhile, and has no row that no update has named.
 
 use crate::index::FilterIndex;
+use crate::predicate::Predicate;
 use crate::segment::Segment;
 use roaring::RoaringBitmap;
 use std::ops::ControlFlow;
@@ -25,8 +26,25 @@ pub trait IndexReader {
     /// Returns the rows that match a `VECTOR_RANGE` term, or `None` if there are none.
     fn get_range_matches(&self, range_index: usize) -> Option<&RoaringBitmap>;
 
+    /// Returns the rows of the keys of `INKEYS`, and possibly rows that are no members.
+    fn get_key_rows(&self) -> Option<&RoaringBitmap> {
+        None
+    }
+
     /// Lets cheaper reads run. It is called between two steps, without any lock.
     fn check_cancellation(&mut self);
+}
+
+/// Returns the rows that the reader lists for a `VectorRange` or `Keys` predicate.
+#[inline]
+pub(crate) fn find_listed_rows<'a>(
+    reader: &'a impl IndexReader,
+    predicate: &Predicate,
+) -> Option<&'a RoaringBitmap> {
+    match predicate {
+        Predicate::VectorRange { range_index } => reader.get_range_matches(*range_index),
+        _ => reader.get_key_rows(),
+    }
 }
 
 /// Begins a step on a segment, if that exists.

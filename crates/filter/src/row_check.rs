@@ -2,10 +2,11 @@
 
 use crate::document_match::{contains_any_term, contains_phrase};
 use crate::field_reader::{FieldReader, GROUP_ROW_COUNT};
-use crate::fingerprint::SEVERAL_TERMS;
+use crate::field_types::ValueCheck;
+use crate::fingerprint::{NO_TERM, SEVERAL_TERMS};
 use crate::index::FilterIndex;
 use crate::predicate::{CompiledFilter, Predicate};
-use crate::reader::IndexReader;
+use crate::reader::{IndexReader, find_listed_rows};
 use crate::segment::SEGMENT_ROW_COUNT;
 use crate::term_index::Term;
 use crate::term_set::TermSet;
@@ -127,9 +128,26 @@ fn check_rows(
                 !field.has_value(row)
             })
         }
-        Predicate::VectorRange { range_index } => {
+        Predicate::Value {
+            field_index,
+            check: ValueCheck::InCircle(circle),
+        } => check_column(reader, *field_index, rows, candidates, |key| {
+            circle.contains_key(key)
+        }),
+        Predicate::Value {
+            field_index,
+            check: check @ ValueCheck::IsEmpty,
+        } => {
+            let candidates = check_column(reader, *field_index, rows, candidates, |fingerprint| {
+                fingerprint == NO_TERM.into()
+            });
+            check_values(reader, *field_index, rows, candidates, |kind, value| {
+                check.matches_value(kind, value)
+            })
+        }
+        Predicate::VectorRange { .. } | Predicate::Keys(_) => {
             reader.check_cancellation();
-            (reader.get_range_matches(*range_index)).map_or(0, |matches| {
+            find_listed_rows(reader, predicate).map_or(0, |matches| {
                 filter_mask(candidates, |index| matches.contains(rows[index]))
             })
         }

@@ -29,6 +29,12 @@ impl Compiler<'_> {
         form: TextForm,
     ) -> Result<Option<Predicate>, CommandError> {
         let field_indexes = self.find_text_fields(attributes)?;
+        if phrase.is_empty() {
+            let checks = field_indexes
+                .iter()
+                .filter_map(|&index| self.compile_empty_check(index));
+            return Ok(Some(Predicate::unite_operands(checks)));
+        }
         let words = Vec::from_iter(split_words(phrase).map(|word| Term::new(&word)));
         Ok(Some(match (form, &words[..]) {
             (TextForm::Unquoted(options), [word]) => {
@@ -65,15 +71,17 @@ impl Compiler<'_> {
     }
 
     fn find_text_fields(&self, attributes: &[Bytes]) -> Result<FieldIndexes, CommandError> {
-        if attributes.is_empty() {
-            let fields = &self.definition.fields;
-            return Ok((0..fields.len())
-                .filter(|&field_index| fields[field_index].kind == FieldKind::Text)
-                .collect());
-        }
-        (attributes.iter())
-            .map(|attribute| self.find_typed_field(attribute, "TEXT"))
-            .collect()
+        let fields = &self.definition.fields;
+        let mut field_indexes: FieldIndexes = match attributes {
+            [] => (0..fields.len())
+                .filter(|&index| fields[index].kind == FieldKind::Text)
+                .collect(),
+            _ => (attributes.iter())
+                .map(|attribute| self.find_typed_field(attribute, "TEXT"))
+                .collect::<Result<_, _>>()?,
+        };
+        field_indexes.retain(|index| fields[*index].is_searchable());
+        Ok(field_indexes)
     }
 
     fn list_word_forms(&self, word: &Term, options: WordOptions) -> SmallVec<[WordForm; 3]> {

@@ -4,8 +4,8 @@
 //! and takes the field's lock for a bounded number of edits, and not at all if no value changes.
 
 use crate::analyzer::StopWords;
+use crate::field_types::parse_field_number;
 use crate::index::FilterIndex;
-use crate::numeric_index::parse_numeric;
 use crate::segment::*;
 use crate::sort_bounds::{KeyEncoder, SortPrefix};
 use crate::term_index::PostingEdit;
@@ -110,9 +110,9 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
         }
         match definition.kind {
             FieldKind::Tag { .. } | FieldKind::Text => self.update_terms(definition),
-            FieldKind::Numeric => {
+            FieldKind::Numeric | FieldKind::Geo => {
                 let changes = self.list_changes(|document| document.get_value(identifier));
-                self.update_numbers(changes, parse_numeric);
+                self.update_numbers(changes, |value| parse_field_number(&definition.kind, value));
             }
             FieldKind::Vector(_) if self.index.required_field_index == Some(self.field_index) => {}
             FieldKind::Vector(_) => {

@@ -60,6 +60,8 @@ pub enum ReadCommand {
     DatabaseSize,
     Search(Box<SearchRequest>),
     Aggregate(Box<AggregateRequest>),
+    /// `FT.PROFILE` of a search, or of an aggregation without a cursor.
+    Profile(Box<ReadCommand>),
     TagValues {
         index_name: Bytes,
         attribute: Bytes,
@@ -78,6 +80,7 @@ impl ReadCommand {
         match self {
             Self::Search(request) => Some(request),
             Self::Aggregate(request) => Some(&request.search),
+            Self::Profile(command) => command.get_search(),
             _ => None,
         }
     }

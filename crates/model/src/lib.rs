@@ -6,6 +6,7 @@
 mod aggregation;
 mod command;
 mod error;
+mod geo;
 mod glob;
 mod ids;
 mod lineage;
@@ -19,6 +20,7 @@ mod value;
 pub use aggregation::*;
 pub use command::*;
 pub use error::*;
+pub use geo::*;
 pub use glob::*;
 pub use ids::*;
 pub use lineage::*;

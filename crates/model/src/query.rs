@@ -93,9 +93,19 @@ pub enum Filter {
     Optional(Box<Filter>),
     /// Multiplies the score of its operand.
     Weighted(Box<Filter>, f64),
+    Geo {
+        attribute: Bytes,
+        center: crate::GeoPoint,
+        radius_meters: f64,
+    },
+    /// `INKEYS`. Only one operand of the outermost `And` can be it.
+    Keys(Vec<Bytes>),
 }
 
 impl Filter {
+    /// A radius becomes about this many ranges.
+    pub const GEO_TERM_COUNT: usize = 64;
+
     pub fn get_operands(&self) -> &[Self] {
         match self {
             Self::And(operands) | Self::Or(operands) => operands,
@@ -129,6 +139,8 @@ impl Filter {
         match self {
             Self::And(_) | Self::Or(_) => operand_count,
             Self::Tag { tags, .. } => 1 + tags.len(),
+            Self::Keys(keys) => 1 + keys.len(),
+            Self::Geo { .. } => Self::GEO_TERM_COUNT,
             Self::Text { attributes, .. } => attributes.len().max(1),
             _ => 1 + operand_count,
         }

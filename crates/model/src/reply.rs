@@ -14,6 +14,8 @@ pub enum Reply {
     Error(CommandError),
     Search(Box<SearchResponse>),
     Aggregate(Box<AggregateResponse>),
+    /// A result, and how it was computed.
+    Profile(Box<[Reply; 2]>),
     IndexInfo(Box<IndexInfo>),
     /// A reply that another node has encoded in the connection's RESP version. It is never an error.
     Encoded(Bytes),
@@ -36,6 +38,7 @@ impl Reply {
                     .get_memory_bytes()
                     .max(response.get_max_encoded_bytes()),
                 Self::Aggregate(response) => response.get_max_encoded_bytes(),
+                Self::Profile(replies) => replies.iter().map(Self::count_bytes).sum(),
                 Self::IndexInfo(info) => info.count_bytes(),
             }
     }

@@ -95,6 +95,24 @@ pub enum FieldKind {
     Numeric,
     Text,
     Vector(VectorOptions),
+    Geo,
+}
+
+impl FieldKind {
+    pub fn get_type_name(&self) -> &'static str {
+        match self {
+            Self::Tag { .. } => "TAG",
+            Self::Numeric => "NUMERIC",
+            Self::Text => "TEXT",
+            Self::Vector(_) => "VECTOR",
+            Self::Geo => "GEO",
+        }
+    }
+
+    /// Returns whether each value is indexed as one number.
+    pub fn has_numbers(&self) -> bool {
+        matches!(self, Self::Numeric | Self::Geo)
+    }
 }
 
 /// The options of a field. Some change no result, but clients compare `FT.INFO` with their schema.
@@ -110,6 +128,12 @@ pub struct FieldOptions {
     pub indexes_missing: bool,
     /// `WEIGHT`, if given.
     pub weight: Option<f64>,
+    /// `NOINDEX`: no condition on the field matches.
+    pub is_unindexed: bool,
+    /// `INDEXEMPTY`.
+    pub indexes_empty: bool,
+    /// `UNF`.
+    pub is_unnormalized: bool,
 }
 
 /// Like [`FieldOptions`], for an index.
@@ -140,6 +164,13 @@ pub struct FieldDefinition {
     pub attribute: Bytes,
     pub kind: FieldKind,
     pub options: FieldOptions,
+}
+
+impl FieldDefinition {
+    /// Returns whether a word without a field name is searched for in this TEXT field.
+    pub fn is_searchable(&self) -> bool {
+        !self.options.is_unindexed
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

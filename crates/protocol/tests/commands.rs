@@ -191,7 +191,7 @@ fn name_the_cause_of_each_error() {
             "FT.CREATE i ON JSON SCHEMA a TAG",
             "ON JSON is not supported",
         ),
-        ("FT.CREATE i SCHEMA a GEO", "GEO is not supported"),
+        ("FT.CREATE i SCHEMA a GEOSHAPE", "GEOSHAPE is not supported"),
         ("FT.CREATE i SCHEMA a TAG a TEXT", "duplicate field 'a'"),
         (
             "FT.CREATE i PREFIX 9 a SCHEMA",

@@ -14,6 +14,7 @@ mod changed_rows;
 mod exact;
 mod expansion;
 mod filtered;
+mod listed_keys;
 mod match_source;
 mod missed_nodes;
 mod nearest;
@@ -70,6 +71,8 @@ pub struct SearchContext {
     pub estimated_match_count: Option<f64>,
     /// Whether the searches are left out of `list_work_totals`, and use no fine codes.
     is_internal: bool,
+    /// That of the last attempt.
+    work: vecgraft_graph::SearchWork,
     graph_scratch: SearchScratch,
     exact_query: ExactQuery,
     vector_buffer: AlignedBuffer,
@@ -194,6 +197,7 @@ fn search_at_pin(
         let result = search.run_attempt(collector);
         context.release_large_buffers();
         let work = context.graph_scratch.take_work();
+        context.work = work;
         if !context.is_internal {
             work_totals::add_work(work, result.is_ok());
         }

@@ -5,7 +5,7 @@ use crate::{Hit, Search};
 use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ops::Range;
-use vecgraft_filter::parse_numeric_key;
+use vecgraft_filter::parse_field_key;
 use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::document::Document;
 use vecgraft_state::pin::ReadError;
@@ -153,7 +153,8 @@ impl SortPlan {
                 .copied()
                 .map(encode_distance),
             SortColumn::Number { field_index } => {
-                find_value(field_index).and_then(parse_numeric_key)
+                let kind = &index.definition.fields[field_index].kind;
+                find_value(field_index).and_then(|value| parse_field_key(kind, value))
             }
             SortColumn::Text { field_index } => {
                 return find_value(field_index).map_or(SortValue::Missing, |value| {

@@ -1,6 +1,7 @@
 //! Executes a read-only transaction at one pinned position, while records are applied.
 
 use crate::aggregation::{aggregate_at_pin, list_tags_at_pin};
+use crate::work_totals::build_profile;
 use crate::{SearchContext, search_at_pin};
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -76,7 +77,9 @@ impl ExecuteReads for Store {
     fn is_expensive(&self, command: &ReadCommand) -> bool {
         match command {
             ReadCommand::Keys { .. } | ReadCommand::Digest => true,
-            ReadCommand::Aggregate(_) | ReadCommand::TagValues { .. } => true,
+            ReadCommand::Aggregate(_) | ReadCommand::Profile(_) | ReadCommand::TagValues { .. } => {
+                true
+            }
             ReadCommand::Scan { count, .. } => *count > MAX_CHEAP_KEY_COUNT,
             ReadCommand::Exists { keys } | ReadCommand::Watch { keys } => {
                 keys.len() > MAX_CHEAP_KEY_COUNT
@@ -179,6 +182,11 @@ impl<'a> PinnedSource<'a> {
         let (mut reader, mut context) = (Reader::new(None), None);
         let execute_command = |command: &ReadCommand| {
             check_cancellation()?;
+            let start_time = std::time::Instant::now();
+            let (command, is_profiled) = match command {
+                ReadCommand::Profile(command) => (&**command, true),
+                _ => (command, false),
+            };
             let result = match command {
                 ReadCommand::Search(request) => {
                     self.search(request, context.get_or_insert_default(), &mut reader)
@@ -203,6 +211,11 @@ impl<'a> PinnedSource<'a> {
             };
             match result {
                 Err(ReadError::Failure(error)) => Ok(Reply::Error(error)),
+                Ok(reply) if is_profiled => {
+                    let profile =
+                        build_profile(context.get_or_insert_default().work, start_time.elapsed());
+                    Ok(Reply::Profile(Box::new([reply, profile])))
+                }
                 result => result,
             }
         };

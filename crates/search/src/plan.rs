@@ -2,8 +2,9 @@
 
 use crate::Interruption;
 use crate::expansion::fill_expansions;
+use crate::listed_keys::locate_listed_keys;
 use crate::order::{SortColumn, SortPlan};
-use crate::view::RowLayout;
+use crate::view::{RowLayout, RowSets};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -50,6 +51,8 @@ pub(crate) struct SearchPlan {
     pub clauses: SmallVec<[VectorClause; 1]>,
     pub sort_plan: Option<SortPlan>,
     pub layout: RowLayout,
+    /// Those of `INKEYS`, if the search has it.
+    pub key_rows: RowSets,
     /// That of the row field, unless the search is an unfiltered KNN, which seldom needs it.
     pub node_filter: Option<Arc<FilterIndex>>,
     /// For `filter`.
@@ -130,6 +133,7 @@ impl SearchPlan {
             clauses,
             sort_plan: None,
             layout,
+            key_rows: locate_listed_keys(store, undo, layout, &request.filter)?,
             node_filter,
             charge,
         };
@@ -240,7 +244,7 @@ impl SearchPlan {
             None => {
                 let field_index = find_field_index(definition, attribute)?;
                 match definition.fields[field_index].kind {
-                    FieldKind::Numeric => SortColumn::Number { field_index },
+                    FieldKind::Numeric | FieldKind::Geo => SortColumn::Number { field_index },
                     FieldKind::Tag { .. } | FieldKind::Text => SortColumn::Text { field_index },
                     FieldKind::Vector(_) => {
                         return Err(CommandError::Invalid(format!(

@@ -231,6 +231,10 @@ impl IndexReader for PartitionReader<'_> {
         self.ranges.get(range_index)?.rows.get(self.partition_index)
     }
 
+    fn get_key_rows(&self) -> Option<&RoaringBitmap> {
+        self.plan.key_rows.get(self.partition_index)
+    }
+
     #[inline]
     fn check_cancellation(&mut self) {
         self.is_cancelled = check_cancellation().is_err();

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use vecgraft_graph::SearchWork;
+use vecgraft_model::Reply;
 
 /// The name and the description of each counter. Those of the methods come first, in the order of
 /// `SearchMethod`.
@@ -49,6 +50,30 @@ pub(crate) fn add_work(work: SearchWork, is_answered: bool) {
     for (total, count) in TOTALS[METHOD_COUNT..].iter().zip(counts) {
         total.fetch_add(count as u64, Relaxed);
     }
+}
+
+/// Returns the profile of `FT.PROFILE`, in the frame that Redis's has.
+pub(crate) fn build_profile(work: SearchWork, duration: std::time::Duration) -> Reply {
+    let build_text = |text: &str| Reply::Bulk(text.to_owned().into());
+    let milliseconds = format!("{:.3}", duration.as_secs_f64() * 1000.0);
+    let mut entries = vec![(build_text("Total profile time"), build_text(&milliseconds))];
+    if let Some(method) = work.method {
+        entries.push((
+            build_text("search_method"),
+            build_text(COUNTERS[method as usize].0),
+        ));
+        let counts = [work.expansion_count, work.code_count, work.vector_count];
+        for ((name, _), count) in COUNTERS[METHOD_COUNT..].iter().zip(counts) {
+            entries.push((build_text(name), Reply::Integer(count as i64)));
+        }
+    }
+    Reply::Map(vec![
+        (
+            build_text("Shards"),
+            Reply::Array(vec![Reply::Map(entries)]),
+        ),
+        (build_text("Coordinator"), Reply::Map(Vec::new())),
+    ])
 }
 
 pub fn list_work_totals() -> impl Iterator<Item = WorkTotal> {

@@ -272,6 +272,7 @@ impl Reader {
             }
             ReadCommand::Search(_)
             | ReadCommand::Aggregate(_)
+            | ReadCommand::Profile(_)
             | ReadCommand::TagValues { .. }
             | ReadCommand::Digest => {
                 return Err(ReadError::Failure(CommandError::Invalid(

@@ -37,11 +37,8 @@ pub fn check_written_field(
 /// The error continues the sentence "field … of index …".
 pub fn check_value(kind: &FieldKind, value: &[u8]) -> Result<(), String> {
     match kind {
-        FieldKind::Numeric if vecgraft_filter::parse_numeric(value).is_none() => {
-            Err(format!("is {}: expected a number", quote_bytes(value)))
-        }
         FieldKind::Vector(options) => check_vector(options, value),
-        _ => Ok(()),
+        _ => vecgraft_filter::check_field_value(kind, value),
     }
 }
 

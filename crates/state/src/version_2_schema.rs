@@ -132,6 +132,7 @@ impl From<FieldOptions> for model::FieldOptions {
             has_suffix_trie: old.has_suffix_trie,
             indexes_missing: old.indexes_missing,
             weight: old.weight,
+            ..Self::default()
         }
     }
 }

@@ -8,7 +8,6 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU64};
 use vecgraft_memory::{AtomicTable, load_shared_bytes, prefetch_cache_line};
-use vecgraft_model::FieldKind;
 
 pub(super) type Page = [u16; PAGE_ENTRY_COUNT];
 pub(super) const PAGE_MEMORY_BYTES: usize = size_of::<(Page, u64)>();
@@ -43,8 +42,7 @@ impl SketchColumn {
         };
         Self {
             field_index,
-            scale: (index.definition.fields[field_index].kind == FieldKind::Numeric)
-                .then(fit_scale),
+            scale: (index.definition.fields[field_index].kind.has_numbers()).then(fit_scale),
             pages: AtomicTable::new(size_of::<Page>()),
             summaries: AtomicTable::new(1),
         }

@@ -44,7 +44,9 @@ impl Sketches {
 /// Lists the indexes of the fields that have sketches.
 pub fn list_sketched_fields(definition: &IndexDefinition) -> impl Iterator<Item = usize> {
     (definition.fields.iter().enumerate())
-        .filter(|(_, field)| matches!(field.kind, FieldKind::Tag { .. } | FieldKind::Numeric))
+        .filter(|(_, field)| {
+            matches!(field.kind, FieldKind::Tag { .. }) || field.kind.has_numbers()
+        })
         .map(|(field_index, _)| field_index)
         .take(MAX_COLUMN_COUNT)
 }

@@ -1,4 +1,4 @@
-//! Parses `FT.AGGREGATE` and `FT.CURSOR`.
+//! Parses `FT.AGGREGATE`, `FT.CURSOR`, `FT.TAGVALS` and `FT.PROFILE`.
 
 use super::SessionCommand;
 use super::arguments::{Arguments, create_unsupported_error};
@@ -42,6 +42,33 @@ pub(super) fn parse_aggregation(arguments: &mut Arguments) -> Result<ReadCommand
         pipeline: parser.finish_pipeline(),
         cursor,
     })))
+}
+
+pub(super) fn parse_profile(arguments: &mut Arguments) -> Result<ReadCommand, CommandError> {
+    let (index_name, kind) = (
+        arguments.take_bytes("index")?,
+        arguments.take_keyword("SEARCH or AGGREGATE")?,
+    );
+    arguments.skip_keyword("LIMITED");
+    let keyword = arguments.take_keyword("QUERY")?;
+    if &*keyword != "QUERY" {
+        return Err(arguments.create_option_error(&keyword));
+    }
+    let words = [&[index_name], arguments.take_rest()].concat();
+    let arguments = &mut Arguments::new(b"FT.PROFILE", &words);
+    let read = match &*kind {
+        "SEARCH" => ReadCommand::Search(SearchParser::default().parse_search(arguments)?),
+        "AGGREGATE" => parse_aggregation(arguments)?,
+        name => {
+            return Err(create_unsupported_error(format_args!(
+                "FT.PROFILE of {name}"
+            )));
+        }
+    };
+    match read.get_cursor_options() {
+        Some(_) => Err(create_unsupported_error("WITHCURSOR in FT.PROFILE")),
+        None => Ok(ReadCommand::Profile(Box::new(read))),
+    }
 }
 
 pub(super) fn parse_tag_values(arguments: &mut Arguments) -> Result<ReadCommand, CommandError> {

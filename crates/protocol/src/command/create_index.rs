@@ -137,15 +137,14 @@ fn parse_field(arguments: &mut Arguments) -> Result<FieldDefinition, CommandErro
         "NUMERIC" => FieldKind::Numeric,
         "TEXT" => FieldKind::Text,
         "VECTOR" => FieldKind::Vector(parse_vector_options(arguments)?),
-        name @ ("GEO" | "GEOSHAPE") => {
-            return Err(create_unsupported_error(format_args!("field type {name}")));
-        }
+        "GEO" => FieldKind::Geo,
+        "GEOSHAPE" => return Err(create_unsupported_error("field type GEOSHAPE")),
         _ => {
             let parameter = format!("type of field {}:", quote_bytes(&identifier));
             return Err(create_value_error(
                 &parameter,
                 field_type.original,
-                "TAG, NUMERIC, TEXT or VECTOR",
+                "TAG, NUMERIC, TEXT, GEO or VECTOR",
             ));
         }
     };
@@ -198,8 +197,14 @@ fn parse_field_option(
         ("INDEXMISSING", _) => field.options.indexes_missing = true,
         ("WITHSUFFIXTRIE", _) => field.options.has_suffix_trie = true,
         ("NOSTEM", FieldKind::Text) => field.options.skips_stemming = true,
-        ("UNF", FieldKind::Numeric) => {}
-        (name @ ("NOINDEX" | "INDEXEMPTY" | "PHONETIC" | "UNF"), _) => {
+        ("NOINDEX", kind) if !matches!(kind, FieldKind::Vector(_)) => {
+            field.options.is_unindexed = true
+        }
+        ("INDEXEMPTY", FieldKind::Tag { .. } | FieldKind::Text) => {
+            field.options.indexes_empty = true
+        }
+        ("UNF", _) => field.options.is_unnormalized = true,
+        (name @ ("NOINDEX" | "INDEXEMPTY" | "PHONETIC"), _) => {
             return Err(create_unsupported_error(format_args!(
                 "field option {name}"
             )));

@@ -9,6 +9,7 @@ mod data;
 mod expression;
 mod node;
 mod search;
+mod search_filters;
 mod session;
 mod table;
 mod unsupported;

@@ -57,10 +57,18 @@ pub enum NodeCommand {
         name: String,
     },
     Save,
+    BackgroundSave,
     Shutdown,
 }
 
 type ParsedCommand = Result<NodeCommand, CommandError>;
+
+pub(super) fn parse_background_save(
+    arguments: &mut Arguments,
+) -> Result<NodeCommand, CommandError> {
+    arguments.skip_keyword("SCHEDULE");
+    Ok(NodeCommand::BackgroundSave)
+}
 
 pub(super) fn parse_wait(arguments: &mut Arguments) -> ParsedCommand {
     let replica_count = arguments.take_number("replica count", 0..=usize::MAX)?;

@@ -2,11 +2,13 @@
 
 use super::arguments::{Arguments, check_unreserved, create_unsupported_error};
 use super::create_index::parse_language;
+use super::search_filters::parse_filter_option;
 use crate::query::{Dialect, QueryOptions, parse_query};
 use bytes::Bytes;
 use std::time::Duration;
 use vecgraft_model::{
-    CommandError, POSITION_FIELD, Projection, ReturnField, SearchRequest, SortOrder, quote_bytes,
+    CommandError, Filter, POSITION_FIELD, Projection, ReturnField, SearchRequest, SortOrder,
+    quote_bytes,
 };
 
 /// Limit on the count of `KNN`, and on the offset plus the count of `LIMIT`.
@@ -19,6 +21,8 @@ pub(super) struct SearchParser {
     spare_request: Option<Box<SearchRequest>>,
     spare_fields: Vec<ReturnField>,
     parameters: Vec<(Bytes, Bytes)>,
+    /// Those of the options that restrict the query.
+    conditions: Vec<Filter>,
 }
 
 impl SearchParser {
@@ -42,8 +46,13 @@ impl SearchParser {
             .parse_options(arguments, &mut request, parse_own_option)
             .and_then(|options| parse_query(query, &self.parameters, options));
         self.parameters.clear();
+        let mut conditions = std::mem::take(&mut self.conditions);
         let parsed_query = parsed_query?;
         (request.filter, request.knn) = (parsed_query.filter, parsed_query.knn);
+        if !conditions.is_empty() {
+            conditions.push(std::mem::replace(&mut request.filter, Filter::All));
+            request.filter = Filter::And(conditions);
+        }
         match request.knn.as_ref().map(|knn| knn.neighbor_count) {
             Some(count) if count > MAX_RESULT_COUNT => Err(CommandError::Invalid(format!(
                 "KNN count {count} exceeds the limit of {MAX_RESULT_COUNT}"
@@ -74,6 +83,9 @@ impl SearchParser {
                 name if parse_own_option(name, arguments)? => {}
                 "PARAMS" => self.parse_parameters(arguments)?,
                 "RETURN" => request.projection = self.parse_projection(arguments)?,
+                name @ ("INKEYS" | "FILTER" | "GEOFILTER") => {
+                    parse_filter_option(name, arguments, &mut self.conditions)?
+                }
                 "NOCONTENT" => omits_content = true,
                 "SORTBY" => request.sort_order = Some(parse_sort_order(arguments)?),
                 "LIMIT" => {
@@ -96,9 +108,9 @@ impl SearchParser {
                 "LANGUAGE" => options.words.language = Some(parse_language(arguments)?),
                 // A search always counts.
                 "WITHCOUNT" | "WITHOUTCOUNT" => {}
-                "WITHSCORES" | "WITHPAYLOADS" | "WITHSORTKEYS" | "FILTER" | "GEOFILTER"
-                | "INKEYS" | "INFIELDS" | "SUMMARIZE" | "HIGHLIGHT" | "SLOP" | "INORDER"
-                | "EXPANDER" | "SCORER" | "EXPLAINSCORE" | "PAYLOAD" | "FORMAT" => {
+                "WITHSCORES" | "WITHPAYLOADS" | "WITHSORTKEYS" | "INFIELDS" | "SUMMARIZE"
+                | "HIGHLIGHT" | "SLOP" | "INORDER" | "EXPANDER" | "SCORER" | "EXPLAINSCORE"
+                | "PAYLOAD" | "FORMAT" => {
                     return Err(create_unsupported_error(format_args!(
                         "FT.SEARCH option {}",
                         &*option

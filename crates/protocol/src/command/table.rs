@@ -56,6 +56,7 @@ static COMMANDS: &[CommandSpec] = {
         Spec("FT.SEARCH",      ReadOnly,  Keyspace,      Search),
         Spec("FT.AGGREGATE",   ReadOnly,  Keyspace,      Read(aggregate::parse_aggregation)),
         Spec("FT.TAGVALS",     ReadOnly,  Keyspace,      Read(aggregate::parse_tag_values)),
+        Spec("FT.PROFILE",     ReadOnly,  Keyspace,      Read(aggregate::parse_profile)),
         Spec("FT.INFO",        ReadOnly,  Catalog,       Read(data::parse_index_info)),
         Spec("FT._LIST",       ReadOnly,  Catalog,       Read(|_| Ok(ReadCommand::ListIndexes))),
         Spec("HGET",           ReadOnly,  FirstArgument, Read(data::parse_hash_get)),
@@ -140,6 +141,7 @@ static COMMANDS: &[CommandSpec] = {
         Spec("VOTER REMOVE",   Operator,  NoData, Node(node::parse_remove_voters)),
         Spec("BACKUP",         Operator,  NoData, Node(|arguments| Ok(NodeCommand::Backup { name: arguments.take_word("backup name")? }))),
         Spec("SAVE",           Operator,  NoData, Node(|_| Ok(NodeCommand::Save))),
+        Spec("BGSAVE",         Operator,  NoData, Node(node::parse_background_save)),
         Spec("SHUTDOWN",       Operator,  NoData, Node(|_| Ok(NodeCommand::Shutdown))),
 
         Spec("SENTINEL MASTERS",   ReadOnly, NoData, Node(|arguments| node::parse_sentinel(arguments, SentinelQuery::Masters))),

@@ -1,9 +1,9 @@
-//! Terms on one TAG, NUMERIC or VECTOR field.
+//! Terms on one TAG, NUMERIC, GEO or VECTOR field.
 
 use super::lexer::*;
 use bytes::Bytes;
 use std::ops::Bound;
-use vecgraft_model::Filter;
+use vecgraft_model::{Filter, GeoPoint, quote_bytes};
 
 /// Each range is a vector search of its own.
 const MAX_RANGE_COUNT: usize = 16;
@@ -105,7 +105,7 @@ fn parse_tag_word(input: &mut Input) -> ParseResult<Bytes> {
     }
 }
 
-/// Parses `[lower upper]`, `[value]` or `[VECTOR_RANGE radius $vector]`.
+/// Parses `[lower upper]`, `[value]`, `[longitude latitude radius unit]` or `[VECTOR_RANGE radius $vector]`.
 pub(super) fn parse_bracket_term(input: &mut Input, attribute: &Bytes) -> ParseResult<Filter> {
     let start = input.input;
     expect_symbol(input, "[")?;
@@ -126,10 +126,19 @@ pub(super) fn parse_bracket_term(input: &mut Input, attribute: &Bytes) -> ParseR
     };
     if !accept_symbol(input, "]") {
         let end = input.input;
-        return match parse_bound(input) {
-            Ok(_) => fail_unsupported(start, "a GEO filter"),
-            Err(_) => fail_expecting(end, "']'"),
+        let (Ok(radius), Bound::Included(_), Bound::Included(_)) =
+            (parse_signed_number(input), lower, upper)
+        else {
+            return fail_expecting(end, "']'");
         };
+        let unit = match peek_byte(input) {
+            Some(b'$') => &parse_parameter(input)?[..],
+            _ => take_escaped(input, |byte| byte.is_ascii_alphabetic()),
+        };
+        let filter = create_geo_filter(attribute.clone(), [minimum, maximum, radius], unit);
+        count_terms(input, Filter::GEO_TERM_COUNT)?;
+        expect_symbol(input, "]")?;
+        return filter.map_err(|reason| create_error(start, reason));
     }
     if minimum > maximum {
         return Err(create_error(
@@ -141,6 +150,41 @@ pub(super) fn parse_bracket_term(input: &mut Input, attribute: &Bytes) -> ParseR
         attribute: attribute.clone(),
         lower,
         upper,
+    })
+}
+
+pub(crate) fn create_geo_filter(
+    attribute: Bytes,
+    [longitude, latitude, radius]: [f64; 3],
+    unit: &[u8],
+) -> Result<Filter, String> {
+    let center = GeoPoint::new(longitude, latitude).ok_or_else(|| {
+        format!(
+            "invalid center {longitude},{latitude}: expected {}",
+            GeoPoint::EXPECTED_FORM
+        )
+    })?;
+    let unit_meters = match &unit.to_ascii_lowercase()[..] {
+        b"m" => 1.0,
+        b"km" => 1000.0,
+        b"mi" => 1609.34,
+        b"ft" => 0.3048,
+        _ => {
+            return Err(format!(
+                "invalid unit {}: expected m, km, mi or ft",
+                quote_bytes(unit)
+            ));
+        }
+    };
+    if radius <= 0.0 {
+        return Err(format!(
+            "invalid radius {radius}: expected a positive number"
+        ));
+    }
+    Ok(Filter::Geo {
+        attribute,
+        center,
+        radius_meters: radius * unit_meters,
     })
 }
 

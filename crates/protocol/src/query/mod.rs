@@ -22,6 +22,8 @@ mod lexer;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use field_terms::create_geo_filter;
+
 use bytes::Bytes;
 use lexer::{Context, Input, ParseResult, accept_symbol, fail_expecting, skip_space};
 use vecgraft_model::{CommandError, Filter, KnnClause, WordOptions};

@@ -42,6 +42,19 @@ fn render_filter(filter: &Filter) -> String {
         Bound::Unbounded => "_".to_owned(),
     };
     match filter {
+        Filter::Geo {
+            attribute,
+            center,
+            radius_meters,
+        } => {
+            format!(
+                "{}:near({} {} {radius_meters})",
+                attribute.escape_ascii(),
+                center.longitude,
+                center.latitude
+            )
+        }
+        Filter::Keys(_) => unreachable!("a query lists no keys"),
         Filter::All => "all".to_owned(),
         Filter::And(operands) => format!("and({})", render_all(operands)),
         Filter::Or(operands) => format!("or({})", render_all(operands)),
@@ -264,7 +277,11 @@ fn report_the_offset_and_cause_of_errors() {
         ("@n:[5 1]", 3, "the minimum 5 is above the maximum 1"),
         ("@n:[1 nan]", 6, "expected a number, got 'nan'"),
         ("@n:[1 2", 7, "expected ']'"),
-        ("@g:[$p $p $p m]", 3, "a GEO filter is not supported"),
+        (
+            "@g:[1 2 3 yd]",
+            3,
+            "invalid unit 'yd': expected m, km, mi or ft",
+        ),
         ("@g:[WITHIN $q]", 3, "a GEOSHAPE filter is not supported"),
         ("@t:*", 3, "'*' on a field is not supported"),
         ("@t:(a | *)", 8, "'*' on a field is not supported"),

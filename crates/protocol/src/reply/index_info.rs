@@ -95,38 +95,35 @@ fn build_count(count: impl Into<u64>) -> Reply {
 
 fn build_attribute(field: &FieldDefinition, version: RespVersion) -> Reply {
     let mut flags = Vec::new();
-    let (type_name, options) = match &field.kind {
+    let options = match &field.kind {
         FieldKind::Tag {
             separator,
             is_case_sensitive,
         } => {
             flags.extend(is_case_sensitive.then(|| build_text("CASESENSITIVE")));
-            (
-                "TAG",
-                vec![("SEPARATOR", Reply::Bulk(vec![*separator].into()))],
-            )
+            vec![("SEPARATOR", Reply::Bulk(vec![*separator].into()))]
         }
-        FieldKind::Numeric => ("NUMERIC", Vec::new()),
-        FieldKind::Text => (
-            "TEXT",
-            vec![("WEIGHT", build_text(field.options.weight.unwrap_or(1.0)))],
-        ),
-        FieldKind::Vector(options) => ("VECTOR", list_vector_options(options)),
+        FieldKind::Numeric | FieldKind::Geo => Vec::new(),
+        FieldKind::Text => vec![("WEIGHT", build_text(field.options.weight.unwrap_or(1.0)))],
+        FieldKind::Vector(options) => list_vector_options(options),
     };
     flags.extend(list_flags([
         ("SORTABLE", field.options.is_sortable),
         (
             "UNF",
-            field.options.is_sortable && field.kind == FieldKind::Numeric,
+            field.options.is_sortable
+                && (field.options.is_unnormalized || field.kind == FieldKind::Numeric),
         ),
         ("NOSTEM", field.options.skips_stemming),
+        ("NOINDEX", field.options.is_unindexed),
         ("WITHSUFFIXTRIE", field.options.has_suffix_trie),
+        ("INDEXEMPTY", field.options.indexes_empty),
         ("INDEXMISSING", field.options.indexes_missing),
     ]));
     let mut entries = vec![
         ("identifier", Reply::Bulk(field.identifier.clone())),
         ("attribute", Reply::Bulk(field.attribute.clone())),
-        ("type", build_text(type_name)),
+        ("type", build_text(field.kind.get_type_name())),
     ];
     entries.extend(options);
     match version {

@@ -52,6 +52,16 @@ impl<'a> ReplyWriter<'a> {
             Reply::Error(error) => self.write_error(error),
             Reply::Search(response) => self.write_search_response(response),
             Reply::Aggregate(response) => self.write_aggregate_response(response),
+            Reply::Profile(replies) if self.version == RespVersion::Resp2 => {
+                self.write_array_header(replies.len());
+                replies.iter().for_each(|reply| self.write_reply(reply));
+            }
+            Reply::Profile(replies) => {
+                self.write_encoded(b"%2\r\n+Results\r\n");
+                self.write_reply(&replies[0]);
+                self.write_encoded(b"+Profile\r\n");
+                self.write_reply(&replies[1]);
+            }
             Reply::IndexInfo(info) => {
                 self.write_reply(&index_info::build_reply(info, self.version))
             }

@@ -6,7 +6,8 @@ use jiff::fmt::strtime::BrokenDownTime;
 use jiff::tz::Offset;
 use jiff::{Timestamp, fmt::strtime};
 use std::ops::RangeInclusive;
-use vecgraft_model::{CommandError, Value, format_number, quote_bytes};
+use vecgraft_filter::{compute_distance_meters, parse_point};
+use vecgraft_model::{CommandError, GeoPoint, Value, format_number, quote_bytes};
 
 /// Each step could otherwise multiply the length of a text.
 const MAX_TEXT_BYTES: usize = 1 << 20;
@@ -49,6 +50,7 @@ pub(super) fn find_function(name: &str) -> Result<(Function, RangeInclusive<usiz
         "dayofyear" => (|values| map_time(values, |time| (time.day_of_year() - 1).into()), 1..=1),
         "dayofmonth" => (|values| map_time(values, |time| time.day().into()), 1..=1),
         "dayofweek" => (|values| map_time(values, |time| time.weekday().to_sunday_zero_offset().into()), 1..=1),
+        "geodistance" => (compute_geo_distance, 2..=4),
         "timefmt" => (format_time, 1..=2),
         "parsetime" => (parse_time, 2..=2),
         _ => return Err(CommandError::Invalid(format!("function {} is not supported", quote_bytes(name.as_bytes())))),
@@ -192,6 +194,25 @@ fn format_values(values: &[Value]) -> FunctionResult {
         }
     }
     Ok(Value::Text(text.into()))
+}
+
+/// Each point is a `longitude,latitude` string, or two numbers. The result is in meters, rounded to 1 cm.
+fn compute_geo_distance(values: &[Value]) -> FunctionResult {
+    let mut values = values.iter();
+    let mut take_point = || {
+        let value = values.next()?;
+        match value.to_number() {
+            Some(longitude) => GeoPoint::new(longitude, values.next()?.to_number()?),
+            None => parse_point(get_text(value).ok()?),
+        }
+    };
+    let points = take_point()
+        .zip(take_point())
+        .filter(|_| values.next().is_none());
+    let meters = points.map_or(f64::NAN, |(first, second)| {
+        compute_distance_meters(first, second)
+    });
+    create_number((meters * 100.0).round() / 100.0)
 }
 
 fn convert_to_timestamp(value: &Value) -> Option<Timestamp> {

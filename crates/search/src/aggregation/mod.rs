@@ -46,8 +46,12 @@ pub(crate) fn aggregate_at_pin(
     let (definition, mut search) = (&*index.definition, request.search.clone());
     let score_names = list_score_names(&search);
     let mut run = PipelineRun::bind_pipeline(&request.pipeline, definition, &score_names)?;
-    let has_column =
-        |field_index: usize| !matches!(definition.fields[field_index].kind, FieldKind::Vector(_));
+    let has_column = |field_index: usize| {
+        !matches!(
+            definition.fields[field_index].kind,
+            FieldKind::Vector(_) | FieldKind::Geo
+        )
+    };
     if run.accepts_unordered_rows()
         && !search.has_vector_clause()
         && (run.inputs.iter()).all(|input| input.field_index.is_some_and(has_column))

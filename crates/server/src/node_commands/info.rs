@@ -16,13 +16,15 @@ use vecgraft_transport::split_address;
 
 pub type WriteSection<B = Arc<Node>, Status = NodeStatus> = fn(&mut InfoText, &Server<B>, &Status);
 
-const SECTIONS: [(&str, WriteSection); 7] = [
+const SECTIONS: [(&str, WriteSection); 9] = [
     ("Server", write_server_section),
     ("Clients", write_clients_section),
     ("Memory", write_memory_section),
     ("Persistence", write_persistence_section),
     ("Stats", write_stats_section),
     ("Replication", write_replication_section),
+    ("Modules", write_modules_section),
+    ("Cluster", write_cluster_section),
     ("Keyspace", write_keyspace_section),
 ];
 
@@ -77,10 +79,23 @@ pub fn write_server_section<B, Status>(text: &mut InfoText, server: &Server<B>, 
     text.write_field("vecgraft_version", env!("CARGO_PKG_VERSION"));
     text.write_field("redis_version", REDIS_VERSION);
     text.write_field("redis_mode", "standalone");
+    text.write_field("arch_bits", usize::BITS);
     text.write_field("process_id", std::process::id());
     text.write_field("tcp_port", server.port);
     text.write_field("uptime_in_seconds", server.start_time.elapsed().as_secs());
     text.write_field("thread_count", server.event_loops.len());
+}
+
+pub fn write_modules_section<B, Status>(text: &mut InfoText, _: &Server<B>, _: &Status) {
+    text.write_field(
+        "module",
+        format_args!("name=search,ver={}", super::SEARCH_MODULE_VERSION),
+    );
+}
+
+/// It refers to Redis Cluster.
+pub fn write_cluster_section<B, Status>(text: &mut InfoText, _: &Server<B>, _: &Status) {
+    text.write_field("cluster_enabled", 0);
 }
 
 pub fn write_clients_section<B, Status>(text: &mut InfoText, server: &Server<B>, _: &Status) {
@@ -101,6 +116,7 @@ fn write_persistence_section(text: &mut InfoText, server: &Server, status: &Node
     text.write_field("log_bytes", log_usage.stored_bytes);
     text.write_field("log_appended_bytes", log_usage.appended_bytes);
     text.write_field("disk_available_bytes", log_usage.unreserved_bytes);
+    super::background_save::write_background_save_fields(text);
     text.write_field("loading", u8::from(status.state != ServingState::Serving));
     if status.state != ServingState::Serving {
         let remaining_ms = status

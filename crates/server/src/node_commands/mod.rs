@@ -1,5 +1,6 @@
 //! Executes the commands that report on, or operate, the node and its cluster.
 
+mod background_save;
 pub mod info;
 pub mod process;
 
@@ -107,6 +108,7 @@ pub async fn execute_node_command(
             ])
         }
         NodeCommand::Save => node.write_checkpoint().await.map(|()| Reply::OK)?,
+        NodeCommand::BackgroundSave => background_save::start_background_save(node.clone()).await?,
         NodeCommand::Shutdown => {
             server.shutdown.cancel();
             Reply::OK

@@ -6,7 +6,7 @@ use crate::http::{MetricsText, StatusPages, write_process_metrics};
 use crate::machine;
 use crate::node_commands::info::{
     InfoText, WriteSection, format_sections, is_section_requested, write_clients_section,
-    write_process_statistics, write_server_section,
+    write_cluster_section, write_modules_section, write_process_statistics, write_server_section,
 };
 use crate::server::Server;
 use bytes::Bytes;
@@ -17,7 +17,7 @@ use vecgraft_forwarding::Routes;
 /// `INFO` omits the key count if no node gives it within this time.
 const KEY_COUNT_TIMEOUT: Duration = Duration::from_secs(2);
 
-const SECTIONS: [(&str, WriteSection<Router, Option<u64>>); 7] = [
+const SECTIONS: [(&str, WriteSection<Router, Option<u64>>); 9] = [
     ("Server", write_server_section),
     ("Clients", write_clients_section),
     ("Memory", |text, _, _| {
@@ -28,6 +28,8 @@ const SECTIONS: [(&str, WriteSection<Router, Option<u64>>); 7] = [
         write_process_statistics(text, server)
     }),
     ("Replication", write_replication_section),
+    ("Modules", write_modules_section),
+    ("Cluster", write_cluster_section),
     ("Keyspace", write_keyspace_section),
 ];
 
