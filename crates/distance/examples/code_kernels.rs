@@ -73,10 +73,14 @@ fn main() {
             )
         });
         print_time("load_matrix", CODE_COUNT, || {
-            matrix.load_codes(line_count, lines.chunks(line_count))
+            matrix.load_codes(line_count, CODE_COUNT, |index| {
+                &lines[index * line_count..][..line_count]
+            })
         });
         print_time("pairs_of_32", 1, || {
-            matrix.load_codes(line_count, lines.chunks(line_count).take(32));
+            matrix.load_codes(line_count, 32, |index| {
+                &lines[index * line_count..][..line_count]
+            });
             for row in (0..32).step_by(4) {
                 matrix.compute_rows([row, row + 1, row + 2, row + 3], Measure::L2);
             }

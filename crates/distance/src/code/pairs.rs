@@ -32,22 +32,23 @@ pub struct CodeMatrix {
 }
 
 impl CodeMatrix {
-    /// Replaces the contents by `codes`, which have `line_count` lines each.
+    /// Replaces the contents by `code_count` codes, which have `line_count` lines each.
     #[inline]
     pub fn load_codes<'a>(
         &mut self,
         line_count: usize,
-        codes: impl ExactSizeIterator<Item = &'a [CodeLine]>,
+        code_count: usize,
+        get_code: impl Fn(usize) -> &'a [CodeLine],
     ) {
         (self.line_count, self.tile_count) = (line_count, 0);
         self.row_locations.clear();
-        self.row_locations.resize(codes.len(), None);
+        self.row_locations.resize(code_count, None);
         let block_line_count = self.count_blocks() * line_count;
         if self.block_lines.len() < block_line_count {
             (self.block_lines).resize(block_line_count, BlockLine::zeroed());
             (self.codes).resize_with(block_line_count * BLOCK_CODE_COUNT, CodeLine::default);
         }
-        run_task(LoadTask(self, codes));
+        run_task(LoadTask(self, get_code));
     }
 
     #[inline(always)]
@@ -92,17 +93,20 @@ impl CodeMatrix {
     }
 }
 
-struct LoadTask<'m, Codes>(&'m mut CodeMatrix, Codes);
+struct LoadTask<'m, GetCode>(&'m mut CodeMatrix, GetCode);
 
-impl<'a, Codes: Iterator<Item = &'a [CodeLine]>> KernelTask for LoadTask<'_, Codes> {
+impl<'a, GetCode: Fn(usize) -> &'a [CodeLine]> KernelTask for LoadTask<'_, GetCode> {
     type Output = ();
 
     #[inline(always)]
     fn run(self, kernels: impl Kernels) {
-        let Self(matrix, codes) = self;
+        let Self(matrix, get_code) = self;
         let (line_count, block_count) = (matrix.line_count, matrix.count_blocks());
-        for (copy, code) in matrix.codes.chunks_exact_mut(line_count).zip(codes) {
-            for (copy, line) in copy.iter_mut().zip(code) {
+        for index in 0..matrix.row_locations.len() {
+            for (copy, line) in matrix.codes[index * line_count..]
+                .iter_mut()
+                .zip(get_code(index))
+            {
                 copy.set_bytes(kernels.load_code_line(line));
             }
         }

@@ -99,6 +99,9 @@ impl Workspace {
         hint: &'a NeighborHint,
     ) -> Option<LinkChoice<'a>> {
         let targets = hint.links.iter().map(|link| link.target);
+        targets
+            .clone()
+            .for_each(|target| batch.base.prefetch_state(target.node));
         self.neighbors.clear();
         (self.neighbors).extend(targets.filter(|target| batch.is_linkable(target.node)));
         let live_count = self.neighbors.len();

@@ -211,7 +211,9 @@ impl<'a> PlannedGraph<'a> {
 
     #[inline(always)]
     pub(super) fn prefetch_state(&self, node: u32) {
-        if (node as usize) < self.graph.rows.get_capacity() {
+        let counts = self.get_counts();
+        if counts.live_count < counts.slot_count && (node as usize) < self.graph.rows.get_capacity()
+        {
             self.graph.rows.prefetch_state(node);
         }
     }

@@ -142,16 +142,26 @@ impl RankedPoints {
         if self.is_hub(rank, occlusion_limits[0]) && are_later_points_pending() {
             return self.lift_later_points(batch, candidates, rank);
         }
-        let first_block = rank / BLOCK_CODE_COUNT;
-        let minimums = self.neighbor_distances[first_block..].as_flattened_mut();
-        let distances = self.later_distances[first_block..].as_flattened();
-        for (minimum, &distance) in minimums.iter_mut().zip(distances) {
-            *minimum = if distance < *minimum {
-                distance
-            } else {
-                *minimum
-            };
+        for index in self.list_later_blocks(rank) {
+            let (mut minimums, distances) =
+                (self.neighbor_distances[index], self.later_distances[index]);
+            for lane in 0..BLOCK_CODE_COUNT {
+                let (minimum, distance) = (minimums[lane], distances[lane]);
+                minimums[lane] = if distance < minimum {
+                    distance
+                } else {
+                    minimum
+                };
+            }
+            self.neighbor_distances[index] = minimums;
         }
+    }
+
+    /// Lists the blocks from that of `rank` on. `black_box` makes the compiler vectorize within each
+    /// block: there are too few of them for its own loops, whose remainders are scalar.
+    #[inline(always)]
+    fn list_later_blocks(&self, rank: usize) -> impl Iterator<Item = usize> + use<> {
+        (rank / BLOCK_CODE_COUNT..self.node_distances.len()).inspect(|_| std::hint::black_box(()))
     }
 
     /// Fills `later_distances`. It may skip the candidates that are occluded at both limits.
@@ -253,22 +263,25 @@ impl RankedPoints {
     fn is_hub(&self, rank: usize, occlusion_limit: f32) -> bool {
         let radius = self.get_node_distance(rank);
         // The visible candidates are counted in the low half, and the occluded ones in the high half.
-        let (mut count, first_block) = (0_u32, rank / BLOCK_CODE_COUNT);
-        let later_points = (self.node_distances[first_block..].as_flattened().iter())
-            .zip(self.neighbor_distances[first_block..].as_flattened())
-            .zip(self.later_distances[first_block..].as_flattened());
-        for ((&node_distance, &neighbor_distance), &distance) in later_points {
-            let is_visible = (node_distance <= occlusion_limit * neighbor_distance)
-                & (distance >= HUB_GROUP_FRACTION * radius);
-            let is_occluded = (node_distance > occlusion_limit * distance)
-                & (node_distance < MAX_HUB_PATH_RATIO * (radius + distance));
-            count = count.wrapping_add(
-                u32::from(is_visible) | u32::from(is_visible & is_occluded) << u16::BITS,
-            );
+        let mut counts = [0_u32; BLOCK_CODE_COUNT];
+        for index in self.list_later_blocks(rank) {
+            let (node_distances, distances) =
+                (&self.node_distances[index], &self.later_distances[index]);
+            let neighbor_distances = &self.neighbor_distances[index];
+            for lane in 0..BLOCK_CODE_COUNT {
+                let (node_distance, distance) = (node_distances[lane], distances[lane]);
+                let is_visible = (node_distance <= occlusion_limit * neighbor_distances[lane])
+                    & (distance >= HUB_GROUP_FRACTION * radius);
+                let is_occluded = (node_distance > occlusion_limit * distance)
+                    & (node_distance < MAX_HUB_PATH_RATIO * (radius + distance));
+                counts[lane] +=
+                    u32::from(is_visible) | u32::from(is_visible & is_occluded) << u16::BITS;
+            }
         }
+        let count = counts.into_iter().fold(0, u32::wrapping_add);
         let (visible_count, occluded_count) = (count as u16, count >> u16::BITS);
-        occluded_count >= MIN_HUB_OCCLUDED_COUNT
-            && occluded_count as f32 >= MIN_HUB_OCCLUDED_FRACTION * visible_count as f32
+        (occluded_count >= MIN_HUB_OCCLUDED_COUNT)
+            & (occluded_count as f32 >= MIN_HUB_OCCLUDED_FRACTION * visible_count as f32)
             && !is_tie(radius)
     }
 
@@ -309,10 +322,11 @@ impl RankedPoints {
     /// Fills `codes` in the order of the ranks.
     fn load_codes(&mut self, batch: &Batch<'_>, candidates: &[Endpoint]) {
         if let Some(codes) = self.find_codes(batch) {
-            let endpoints = (self.order.iter()).map(|point| candidates[point.get_node() as usize]);
             self.codes.load_codes(
                 codes.quantizer.get_line_count(),
-                endpoints.map(|endpoint| batch.get_code(codes, endpoint)),
+                self.order.len(),
+                #[inline(always)]
+                |rank| batch.get_code(codes, candidates[self.order[rank].get_node() as usize]),
             );
         }
     }

@@ -5,9 +5,9 @@ use super::prune::Pruner;
 use crate::config::MAX_ROW_WIDTH;
 use crate::rows::{Edit, RING_COLUMN, mix_bits};
 
-/// The link words of a row, with an empty word in place of the ring link.
+/// The link words of a row.
 ///
-/// In a column mask, bit `i` stands for column `i`.
+/// In a column mask, bit `i` stands for column `i`. No mask has the ring link.
 pub struct RowCopy {
     words: [u32; MAX_ROW_WIDTH],
     width: usize,
@@ -16,8 +16,7 @@ pub struct RowCopy {
 impl RowCopy {
     #[inline(always)]
     pub fn load_row(batch: &Batch<'_>, node: u32) -> Self {
-        let (mut words, width) = (batch.base.load_words(node), batch.graph.config.row_width);
-        words[usize::from(RING_COLUMN)] = 0;
+        let (words, width) = (batch.base.load_words(node), batch.graph.config.row_width);
         Self { words, width }
     }
 
@@ -58,12 +57,12 @@ impl RowCopy {
 
     #[inline(always)]
     pub fn find_used_words(&self) -> u64 {
-        !self.find_words(0)
+        !self.find_words(0) & !(1 << RING_COLUMN)
     }
 
     #[inline(always)]
     fn find_target(&self, target: u32) -> u64 {
-        self.find_words(target + 1)
+        self.find_words(target + 1) & !(1 << RING_COLUMN)
     }
 
     fn get_pinned_mask(&self) -> u64 {

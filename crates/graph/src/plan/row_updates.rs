@@ -5,7 +5,7 @@
 
 use super::audit::PinnedLink;
 use super::batch::{Batch, Endpoint};
-use super::links::{LinkChoice, WORKSPACE, Workspace};
+use super::links::{Link, LinkChoice, WORKSPACE, Workspace};
 use super::repair::LinkRemoval;
 use super::row_draft::RowDraft;
 use crate::config::MAX_ROW_WIDTH;
@@ -13,6 +13,7 @@ use crate::delta::EncodedRows;
 use crate::rows::Edit;
 use rayon::prelude::*;
 use vecgraft_distance::run_vectorized;
+use vecgraft_memory::prefetch_cache_line;
 
 /// About 40 µs of work, if the full rows must be pruned and if that was done ahead.
 const MIN_TASK_UPDATE_COUNTS: [usize; 2] = [24, 128];
@@ -132,6 +133,10 @@ impl RowChanges<'_> {
             while prefetched_count < updates.len() {
                 for update in later_updates.next().unwrap_or_default() {
                     batch.base.prefetch_links(update.get_node());
+                    if update.get_reason() == Reason::Backlink {
+                        let (_, link) = self.get_backlink(update.get_index());
+                        prefetch_cache_line(std::ptr::from_ref(&link.dropped_links).cast());
+                    }
                 }
                 prefetched_count += PREFETCH_ROW_COUNT;
             }
@@ -143,6 +148,13 @@ impl RowChanges<'_> {
             part.rows.push_row(&part.edits[start..]);
         }
         part
+    }
+
+    /// Returns the link of a [`Reason::Backlink`] with its source.
+    #[inline(always)]
+    fn get_backlink(&self, index: usize) -> (Endpoint, &Link) {
+        let choice = &self.choices[index / MAX_ROW_WIDTH];
+        (choice.node, &choice.links[index % MAX_ROW_WIDTH])
     }
 
     fn list_updates(&self, batch: &Batch<'_>) -> Vec<RowUpdate> {
@@ -216,14 +228,15 @@ impl RowChanges<'_> {
                         draft.remove_links(u64::MAX);
                         draft.replace_links(targets);
                     } else {
-                        targets.for_each(|target| draft.add_link(target));
+                        for target in targets {
+                            draft.add_link(target);
+                        }
                     }
                 }
                 Reason::Backlink => {
-                    let choice = &self.choices[index / MAX_ROW_WIDTH];
-                    let link = &choice.links[index % MAX_ROW_WIDTH];
+                    let (source, link) = self.get_backlink(index);
                     if !draft.remove_unchanged_links(link.dropped_links) || link.has_backlink {
-                        draft.add_link(choice.node);
+                        draft.add_link(source);
                     }
                 }
                 Reason::PinnedLink => draft.pin_link(batch, self.pinned_links[index].target),
