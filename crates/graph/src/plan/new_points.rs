@@ -18,7 +18,7 @@ pub const MAX_POINT_COUNT: usize = 16384;
 const MAX_MEASURED_COUNT: usize = 4096;
 /// Signatures select the points only if the graph has this many nodes for each. Otherwise the
 /// points provide the distant links too.
-const MIN_NODES_PER_POINT: usize = 4;
+const MIN_NODES_PER_POINT: usize = 16;
 /// If the points alone could fill a beam, this many of the oldest are candidates too. They provide
 /// the long links that the path of a traversal would.
 const DISTANT_POINT_COUNT: usize = 8;
