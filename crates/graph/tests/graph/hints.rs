@@ -123,6 +123,7 @@ fn keep_the_invariants_and_recall_with_repairs_prepared_before_or_after_the_last
         let mut generator = Generator::new(dimension, 3);
         table.insert_vectors(&generator.generate_vectors(1500), 500);
         let (mut pending, mut step_count) = (PendingDeltas::default(), 0);
+        let mut delayed_jobs = Vec::new();
         for round in 0..500 {
             let batch = HintedBatch::search_neighbors(&table, generator.generate_vectors(6));
             let live_nodes = table.list_live_nodes();
@@ -133,12 +134,18 @@ fn keep_the_invariants_and_recall_with_repairs_prepared_before_or_after_the_last
                 ..PlanRequest::default()
             };
             let mut run_jobs = |is_due: bool| {
-                let jobs = if is_due {
+                let mut jobs = if is_due {
                     table.graph.take_background_jobs()
                 } else {
                     Vec::new()
                 };
                 step_count += usize::from(!jobs.is_empty());
+                // Plans take outputs in order, so those behind a delayed job become outdated.
+                match round % 11 {
+                    0 if !jobs.is_empty() => delayed_jobs.push(jobs.remove(0)),
+                    4 => jobs.append(&mut delayed_jobs),
+                    _ => {}
+                }
                 (jobs.iter()).for_each(|job| job.run_job(&table.graph, &table.vectors));
             };
             batch.write_batch(&table, request, &mut pending, || run_jobs(round % 2 == 0));

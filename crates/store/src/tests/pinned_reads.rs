@@ -210,6 +210,28 @@ fn lose_the_pin_when_the_undo_log_reaches_its_limit() {
 }
 
 #[test]
+fn bound_the_undo_log_of_records_that_are_applied_together() {
+    let options = StoreOptions {
+        memory_limit_bytes: 1,
+        ..create_options(1)
+    };
+    let (mut primary, store) = (Primary::new(1), Store::create(options).unwrap());
+    let commands = [ReadCommand::HashLength { key: "0".into() }];
+    let mut replace_megabytes = |key_count: u8, value: u8| {
+        for key in 0..key_count {
+            primary.write_one(set_field(&key.to_string(), "f", vec![value; 1 << 20]));
+        }
+        primary.feed_follower(&store);
+    };
+    replace_megabytes(20, 0);
+    for (value, (key_count, expected)) in (1..).zip([(10, false), (20, true), (10, false)]) {
+        let source = PinnedSource::pin_position(&store, &commands).unwrap();
+        replace_megabytes(key_count, value);
+        assert_eq!(is_pin_lost(source, &commands), expected);
+    }
+}
+
+#[test]
 fn lose_the_pin_only_when_its_own_data_is_dropped() {
     let commands = [generate_search(&mut StdRng::seed_from_u64(1))];
     for (write, expected) in [
