@@ -19,22 +19,50 @@ const MIN_BUDGET_PER_WIDTH: usize = 8;
 pub const ESCALATION_FACTOR: u32 = 3;
 /// The round of exact distances reads at most one vector for this many expansions of the budget.
 const EXPANSIONS_PER_RANKED_VECTOR: usize = 4;
+/// In a larger index, an explicit budget grows with the square root of the node count.
+const BASE_NODE_COUNT: f32 = 250_000.0;
+/// The hard slack for up to this many results, as a fraction of the slack.
+const BASE_RESULT_COUNT: f32 = 10.0;
+const HARD_SLACK_FRACTION: f32 = 0.92;
+
+/// Returns `base` to the power of `numerator` / 64, for a `numerator` below 64. Unlike `powf`, square
+/// roots give the same bits on every platform.
+fn compute_power(base: f32, numerator: u32) -> f32 {
+    let roots = std::iter::successors(Some(base.sqrt()), |root| Some(root.sqrt()));
+    let factors = roots.zip((0..6).rev());
+    (factors.filter_map(|(root, bit)| (numerator >> bit & 1 == 1).then_some(root))).product()
+}
 
 impl SearchQuery<'_> {
     /// Returns the query that has about the same recall for a larger `result_count`. The exponents
     /// are fitted to measurements: see `journal/calibration.md`.
     pub fn scale_to_count(self, result_count: usize) -> Self {
         let ratio = (result_count as f32 / self.result_count as f32).max(1.0);
-        // Unlike `powf`, square roots give the same bits on every platform.
-        let compute_root = |depth| (0..depth).fold(ratio, |root: f32, _| root.sqrt());
         let scale_count = |count: u32| (count as f32 * ratio.sqrt()) as u32;
         Self {
             result_count,
             effort: scale_count(self.effort),
             budget: scale_count(self.budget),
             escalation_budget: scale_count(self.escalation_budget),
-            // The exponent is -19/64, or about -0.3.
-            slack: self.slack / (compute_root(2) * compute_root(5) * compute_root(6)),
+            slack: self.slack / compute_power(ratio, 19),
+            ..self
+        }
+    }
+
+    /// Returns the slack of a hard traversal. It falls far more slowly with `result_count` than that of
+    /// `scale_to_count`: see `journal/far-queries.md`.
+    pub(super) fn get_hard_slack(&self) -> f32 {
+        let ratio = (self.result_count as f32 / BASE_RESULT_COUNT).max(1.0);
+        HARD_SLACK_FRACTION * self.slack * compute_power(ratio, 11)
+    }
+
+    /// Returns the query whose budgets give a hard search the same recall among `live_count` nodes.
+    pub(super) fn scale_to_index(self, live_count: u32) -> Self {
+        let factor = (live_count as f32 / BASE_NODE_COUNT).sqrt().max(1.0);
+        let scale_count = |count: u32| (f64::from(count) * f64::from(factor)) as u32;
+        Self {
+            budget: scale_count(self.budget),
+            escalation_budget: scale_count(self.escalation_budget),
             ..self
         }
     }
@@ -109,5 +137,39 @@ impl SearchTask<'_> {
     /// Returns whether a scan costs at most twice as much as a traversal of `distance_count` distances.
     pub fn is_scan_competitive(&self, distance_count: usize) -> bool {
         self.is_scan_within(2 * distance_count / NODES_PER_EXPANSION)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const QUERY: SearchQuery<'_> = SearchQuery {
+        vector: &[],
+        result_count: 10,
+        effort: 64,
+        slack: 0.26,
+        budget: 1024,
+        escalation_budget: u32::MAX,
+        excluded: None,
+        pinned: None,
+    };
+
+    #[test]
+    fn grow_a_budget_with_the_square_root_of_a_large_index() {
+        for (live_count, expected) in [(1000, 1024), (250_000, 1024), (4_000_000, 4096)] {
+            let query = QUERY.scale_to_index(live_count);
+            assert_eq!(query.get_budget(), expected);
+            assert_eq!(query.escalation_budget, u32::MAX);
+        }
+    }
+
+    #[test]
+    fn lower_the_hard_slack_less_than_the_slack_for_more_results() {
+        for (result_count, expected) in [(10, [0.26, 0.239]), (100, [0.131, 0.179])] {
+            let query = QUERY.scale_to_count(result_count);
+            let slacks = [query.slack, query.get_hard_slack()];
+            assert_eq!(slacks.map(|slack| (slack * 1e3).round() / 1e3), expected);
+        }
     }
 }

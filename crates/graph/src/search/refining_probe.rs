@@ -182,13 +182,20 @@ impl Probe for RefiningProbe<'_> {
             probe.predict_distances(nodes, distances.iter().copied(), predictions);
             let (mean_cosine, max_cosine) = self.cosines.get_range();
             let bound = self.results.get_bound();
+            // Long vectors with one dominant element share their noise, so the usual margin would
+            // lose all of them together. They get the margin of a lower bound.
+            let has_bands = !self.results.task.bands.is_empty();
             indexes.clear();
             for (index, distance) in distances.iter_mut().enumerate() {
                 let orthogonal_distance = predictions.orthogonal_distances[index];
                 let range = predictions.residual_ranges[index];
-                let max_error =
-                    max_cosine * range + NOISE_MARGIN * predictions.noise_deviations[index];
-                let least_distance = orthogonal_distance - max_error;
+                let least_distance = match has_bands {
+                    true => predictions.lower_bounds[index] + (1.0 - max_cosine) * range,
+                    false => {
+                        let noise = NOISE_MARGIN * predictions.noise_deviations[index];
+                        orthogonal_distance - max_cosine * range - noise
+                    }
+                };
                 self.max_overestimate = self.max_overestimate.max(*distance - least_distance);
                 *distance = orthogonal_distance - mean_cosine * range;
                 if least_distance <= bound || least_distance.is_nan() {

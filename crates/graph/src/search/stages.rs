@@ -30,6 +30,8 @@ const MIN_COVERED_SLACK_FRACTION: f32 = 0.4;
 const MAX_UNCOVERED_FRACTION: f32 = 0.08;
 /// The beam of an escalation is wider by this factor, because links can fit its query as badly as codes.
 const ESCALATION_WIDTH_FACTOR: usize = 4;
+/// A traversal is hard if it has not converged after this multiple of its beam width.
+const HARD_WIDTH_FACTOR: usize = 6;
 /// `try_short_search` ends after this multiple of the default budget.
 const SHORT_BUDGET_FACTOR: usize = 3;
 
@@ -50,7 +52,7 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> &'s [Neighbor] {
-        self.search_all_nodes(query, vectors, scratch, true);
+        self.search_all_nodes(query, vectors, scratch, false);
         &scratch.ranking.neighbors
     }
 
@@ -62,22 +64,8 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> Option<&'s [Neighbor]> {
-        let (max_budget, first_count) = (
-            query.get_default_budget() * SHORT_BUDGET_FACTOR,
-            scratch.count_expansions(),
-        );
-        let is_limited = query.get_budget() > max_budget;
-        let budget = if is_limited {
-            max_budget as u32
-        } else {
-            query.budget
-        };
-        let query = SearchQuery { budget, ..query };
-        let is_answered = self.search_all_nodes(query, vectors, scratch, false);
-        // A search with fewer expansions than the least of its limits does not depend on the budget.
-        let is_affected =
-            is_limited && scratch.count_expansions() - first_count >= query.get_vector_budget();
-        (is_answered && !is_affected).then_some(&scratch.ranking.neighbors)
+        let is_answered = self.search_all_nodes(query, vectors, scratch, true);
+        is_answered.then_some(&scratch.ranking.neighbors)
     }
 
     /// Does the part of `search` that needs no full vector. The result lists the nodes whose exact
@@ -91,6 +79,7 @@ impl Graph {
         if !view.get_norm_points().is_empty() || query.result_count == 0 {
             return None;
         }
+        let query = query.scale_to_index(view.header.counts.live_count);
         self.prepare_query(&view, query.vector, self.config.metric, scratch);
         let ending = scratch.select_by_codes(&self.create_task(&view, None, query))?;
         (ending == Ending::Converged).then_some(&mut scratch.ranking)
@@ -127,19 +116,35 @@ impl Graph {
         query: SearchQuery<'_>,
         vectors: &dyn VectorSource,
         scratch: &mut SearchScratch,
-        may_escalate: bool,
+        is_short: bool,
     ) -> bool {
         let view = self.read_view(query.pinned);
+        let mut query = query.scale_to_index(view.header.counts.live_count);
+        let (short_budget, first_count) = (
+            query.get_default_budget() * SHORT_BUDGET_FACTOR,
+            scratch.count_expansions(),
+        );
+        let is_limited = is_short && query.get_budget() > short_budget;
+        if is_limited {
+            query.budget = short_budget as u32;
+        }
         let bands = self.load_search_bands(&view, query, vectors);
         let task = &self.create_task(&view, bands.as_deref(), query);
         if !self.config.is_flat() && query.result_count > 0 {
             self.prepare_query(&view, query.vector, self.config.metric, scratch);
             if let Err(ending) = scratch.run_first_stage(task, vectors) {
-                if !may_escalate {
+                if is_short {
                     return false;
                 }
                 scratch.is_exhausted =
                     scratch.run_escalation(task, ending, vectors) == Ending::Exhausted;
+            }
+            // A search that stays below the limits of both budgets does not depend on them.
+            if is_limited
+                && (scratch.count_expansions() - first_count >= task.get_expansion_limit()
+                    || scratch.ranking.nodes.len() >= query.get_vector_budget())
+            {
+                return false;
             }
             let live_count = view.header.counts.live_count as usize;
             if scratch.ranking.neighbors.len() >= query.result_count.min(live_count)
@@ -148,10 +153,10 @@ impl Graph {
                 return true;
             }
         }
-        if may_escalate {
+        if !is_short {
             self.scan_nodes(query, task.list_live_nodes(), vectors, scratch);
         }
-        may_escalate
+        !is_short
     }
 }
 
@@ -405,10 +410,27 @@ impl SearchTask<'_> {
                 break;
             }
             budget = expanded_count.saturating_add(coarse.budget.max(min_budget));
-            traversal.beam.limits.max_expansion_count = budget;
-            ending = self.expand_nodes(traversal, probe);
+            ending = self.expand_within_budget(traversal, probe, budget);
         }
         ending
+    }
+
+    /// Expands up to `budget` nodes in all. A traversal that proves hard switches to the hard slack.
+    fn expand_within_budget(
+        &self,
+        traversal: &mut Traversal,
+        probe: &mut impl Probe,
+        budget: usize,
+    ) -> Ending {
+        let easy_count = (self.query.get_beam_width()).saturating_mul(HARD_WIDTH_FACTOR);
+        traversal.beam.limits.max_expansion_count = easy_count.min(budget);
+        if self.expand_nodes(traversal, probe) == Ending::Converged {
+            traversal.beam.limits.max_expansion_count = budget;
+            return Ending::Converged;
+        }
+        traversal.beam.limits.slack = self.query.get_hard_slack();
+        traversal.beam.limits.max_expansion_count = budget;
+        self.expand_nodes(traversal, probe)
     }
 
     /// Runs the traversal of the escalation. Rejected nodes do not count for its budget, up to the cost

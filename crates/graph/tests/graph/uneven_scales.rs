@@ -169,6 +169,38 @@ fn keep_the_recall_within_a_long_topic_that_the_codes_rank_last() {
     check_methods(Metric::InnerProduct, &vectors, &queries);
 }
 
+#[test]
+fn keep_the_recall_within_a_long_topic_whose_codes_share_one_error() {
+    let mut generator = Generator::new(1, 8);
+    let mut generate_rows =
+        |count, length| Vec::from_iter((0..count).map(|_| generator.generate_noise(length, 1.0)));
+    let (centers, basis) = (generate_rows(400, 32), generate_rows(128, 32));
+    let offsets = generate_rows(30_000 + QUERY_COUNT, 32);
+    let generate_member = |(index, offset): (usize, &Vector)| {
+        let is_query = index >= 30_000;
+        let topic = if is_query { 0 } else { index % centers.len() };
+        let point = (centers[topic].iter().zip(offset)).map(|(left, right)| left + 0.7 * right);
+        let project = |row: &Vector| {
+            point
+                .clone()
+                .zip(row)
+                .map(|(left, right)| left * right)
+                .sum()
+        };
+        let mut vector: Vector = basis.iter().map(project).collect();
+        let norm = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+        vector.iter_mut().for_each(|value| *value /= norm);
+        vector[127] = match topic == 0 && !is_query {
+            true => [300.0, 600.0, 900.0][index % 3],
+            false => 0.0,
+        };
+        vector
+    };
+    let mut vectors = Vec::from_iter(offsets.iter().enumerate().map(generate_member));
+    let queries = vectors.split_off(30_000);
+    check_methods(Metric::InnerProduct, &vectors, &queries);
+}
+
 /// Returns the number of `queries` whose search reads all `vectors`, which must have no codes.
 fn count_scans(metric: Metric, vectors: &[Vector], queries: &[Vector]) -> usize {
     let table = Table::new(create_options(vectors[0].len() as u32, metric));
