@@ -1,11 +1,15 @@
 //! Which effort follows from which measurements.
 
+use crate::calibrator::GraphVersion;
+use crate::decision::TableEvidence;
 use crate::measurement::Measurement;
+use crate::probe::ProbeResult;
+use crate::query_window::QueryWindow;
 use crate::selection::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::sync::LazyLock;
-use vecgraft_model::Metric;
+use vecgraft_model::{Metric, NodeId, TableId};
 use vecgraft_state::effort::*;
 
 const TARGET_RECALL: f32 = 0.97;
@@ -206,6 +210,52 @@ fn keep_the_level_that_the_stored_vectors_need_while_the_queries_are_easy() {
         measurement.miss_counts[0][..9].fill(1);
     }
     assert_eq!(select_level(Some((10, 512)), &stored, &easy), Some(9));
+}
+
+/// Returns a window with one distinct query for each of `measurements`.
+fn create_window(measurements: &[Measurement]) -> QueryWindow {
+    let (mut window, random) = (QueryWindow::default(), &mut SmallRng::seed_from_u64(0));
+    let version = GraphVersion {
+        digest: 0,
+        counts: Default::default(),
+    };
+    for (index, (&measurement, &sketch)) in measurements.iter().zip(&*SKETCHES).enumerate() {
+        window.add_sample(index.to_le_bytes().to_vec(), 1, random);
+        window.measure_due_query(version, |_| {
+            Some(ProbeResult {
+                measurements: [measurement; 2],
+                missed_nodes: vec![NodeId(0)],
+                vector_hash: index as u64,
+                sketch,
+            })
+        });
+    }
+    window
+}
+
+#[test]
+fn judge_and_report_filtered_queries_apart_from_the_others() {
+    let (unfiltered, mut filtered) = (
+        create_measurements(800, 0, 0.0),
+        create_measurements(200, 0, 0.0),
+    );
+    // Below level 9 their recall is 0.96, and that of all queries 0.992.
+    for (index, query) in filtered.iter_mut().enumerate() {
+        query.miss_counts[0][..9].fill(u8::from(index % 5 < 2));
+        query.miss_counts[0][9] = u8::from(index % 5 == 0);
+    }
+    let windows = &[create_window(&unfiltered), create_window(&filtered)];
+    let evidence = TableEvidence {
+        table_id: TableId(0),
+        target_recall: TARGET_RECALL,
+        stored: windows[0].list_distinct_results().take(512).collect(),
+        windows,
+        precedes_mass_delete: false,
+    };
+    let calibration = evidence.select_calibration(None, None).unwrap();
+    let actual = (calibration.efforts)
+        .map(|efforts| efforts.map(|effort| (effort.levels.beam, effort.measured_recall)));
+    assert_eq!(actual, [[(MIN_LEVEL, 1.0); 2], [(9, 0.98); 2]]);
 }
 
 #[test]

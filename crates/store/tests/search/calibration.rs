@@ -167,22 +167,44 @@ fn report_the_recall_of_filtered_traffic() {
 
     // Unfiltered searches are measured and reported although they are 2% of the traffic.
     let queries = generate_queries(6000);
-    for vectors in queries.chunks(50) {
-        measure_recall(&fixture, &vectors[0]);
-        for vector in &vectors[1..] {
-            let request = create_knn_request(filter.clone(), vector, 10, None);
-            fixture.search(&request).unwrap();
+    let send_traffic = |fixture: &Fixture| {
+        let mut recall_sum = 0.0;
+        for vectors in queries.chunks(50) {
+            recall_sum += measure_recall(fixture, &vectors[0]);
+            for vector in &vectors[1..] {
+                let request = create_knn_request(filter.clone(), vector, 10, None);
+                fixture.search(&request).unwrap();
+            }
         }
-    }
+        recall_sum / 120.0
+    };
+    // The first samples end the starting effort. The recall of the same traffic is then reported
+    // both before that traffic and after it.
+    send_traffic(&fixture);
     fixture.commit_calibration();
-    // The calibration can have lowered the effort, and reports the recall of the new one.
-    let actual = fixture.get_vector_info().measured_recall.unwrap();
-    let recalls = (queries.iter().step_by(50)).map(|vector| measure_recall(&fixture, vector));
-    let expected = recalls.sum::<f32>() / 120.0;
-    assert!(
-        expected < 0.98 && (actual - expected).abs() < 0.005,
-        "measured_recall is {actual}: expected {expected}"
-    );
+    let predicted = fixture.get_vector_info().measured_recall.unwrap();
+    let expected = send_traffic(&fixture);
+    fixture.commit_due_calibrations();
+    for actual in [predicted, fixture.get_vector_info().measured_recall.unwrap()] {
+        assert!(
+            expected < 0.98 && (actual - expected).abs() < 0.005,
+            "measured_recall is {actual}: expected {expected}"
+        );
+    }
+}
+
+#[test]
+fn report_the_lower_of_the_filtered_and_the_unfiltered_recall() {
+    let mut fixture = create_fixture(MIN_TRAVERSED_COUNT, LOW_TARGET_RECALL);
+    let table_id = fixture.store.state.read().tables[0].id;
+    for (recalls, expected) in [([1.0, 0.98], 0.98), ([0.97, 0.99], 0.97)] {
+        let mut calibration = Calibration::from_levels(table_id, EffortLevels::default(), 1.0, 200);
+        for (efforts, recall) in calibration.efforts.iter_mut().zip(recalls) {
+            efforts[0].measured_recall = recall;
+        }
+        fixture.commit_batch(Vec::new(), &[Maintenance::Calibration(calibration.into())]);
+        assert_eq!(fixture.get_vector_info().measured_recall, Some(expected));
+    }
 }
 
 #[test]
