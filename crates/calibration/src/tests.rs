@@ -225,6 +225,7 @@ fn create_window(measurements: &[Measurement]) -> QueryWindow {
             Some(ProbeResult {
                 measurements: [measurement; 2],
                 missed_nodes: vec![NodeId(0)],
+                fine_miss_rates: Default::default(),
                 vector_hash: index as u64,
                 sketch,
             })

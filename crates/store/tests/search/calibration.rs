@@ -185,7 +185,10 @@ fn report_the_recall_of_filtered_traffic() {
     let predicted = fixture.get_vector_info().measured_recall.unwrap();
     let expected = send_traffic(&fixture);
     fixture.commit_due_calibrations();
-    for actual in [predicted, fixture.get_vector_info().measured_recall.unwrap()] {
+    for actual in [
+        predicted,
+        fixture.get_vector_info().measured_recall.unwrap(),
+    ] {
         assert!(
             expected < 0.98 && (actual - expected).abs() < 0.005,
             "measured_recall is {actual}: expected {expected}"

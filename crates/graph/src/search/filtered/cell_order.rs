@@ -4,7 +4,8 @@ use crate::cells::CellId;
 use crate::cells::centroids::Centroids;
 use vecgraft_distance::{CodeQuery, Measure, run_vectorized};
 
-/// A cell counts as nearer than its centroid by this fraction of its radius.
+/// A cell ranks like a member that lies this fraction of the radius toward the query, and otherwise
+/// orthogonal to it.
 const RADIUS_FRACTION: f32 = 0.3;
 /// Cells are sorted by the bits of a float above this many, which tell differences of 3% apart.
 const KEY_SHIFT: u32 = 18;
@@ -41,12 +42,11 @@ impl CellOrder {
     #[inline(always)]
     fn compute_scores(&mut self, centroids: &Centroids, query: &CodeQuery) {
         let (scores, measure) = (&mut self.scores, query.get_measure());
-        let radius_weight = RADIUS_FRACTION
-            * match measure {
-                Measure::InnerProduct => query.compute_norm(),
-                Measure::Cosine => std::f32::consts::FRAC_1_SQRT_2,
-                _ => 1.0,
-            };
+        let (scale, weight) = match measure {
+            Measure::InnerProduct => (0.0, RADIUS_FRACTION * query.compute_norm()),
+            Measure::Cosine => (0.5, RADIUS_FRACTION * std::f32::consts::SQRT_2),
+            _ => (1.0, 2.0 * RADIUS_FRACTION),
+        };
         scores.clear();
         centroids.measure_cells(
             query,
@@ -56,11 +56,14 @@ impl CellOrder {
                 let start = scores.len();
                 scores.extend_from_slice(distances);
                 for (score, radius) in scores[start..].iter_mut().zip(radii) {
-                    let distance = match measure {
-                        Measure::InnerProduct => *score,
+                    let length = match measure {
+                        Measure::InnerProduct => 1.0,
                         _ => score.abs().sqrt(),
                     };
-                    *score = distance - radius_weight * radius;
+                    *score = match radius.is_finite() {
+                        true => *score + radius * (scale * radius - weight * length),
+                        false => f32::NEG_INFINITY,
+                    };
                 }
             },
         );

@@ -16,11 +16,11 @@ use vecgraft_model::NodeId;
 /// Two rounds double the work.
 const ROUND_GROWTH: f64 = std::f64::consts::SQRT_2;
 /// A search expands one match for this many that it reads from cells.
-const MATCHES_PER_EXPANSION: usize = 96;
+const MATCHES_PER_EXPANSION: usize = 48;
 /// It stops expanding if an expansion finds fewer new matches than this.
 const MIN_MATCHES_PER_EXPANSION: usize = 2;
 /// Stability is judged on so many of the nearest matches that this many may be replaced.
-const MIN_REPLACED_COUNT: f64 = 6.0;
+const MIN_REPLACED_COUNT: f64 = 5.0;
 
 /// With fewer candidates for each result, the ranking refutes a third of the searches for 100 results.
 const WIDTH_PER_RESULT: usize = 12;

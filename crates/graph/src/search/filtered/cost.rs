@@ -23,15 +23,15 @@ const REFERENCE_EFFORT: f64 = 64.0;
 const REFERENCE_RESULT_COUNT: f64 = 10.0;
 /// At that effort, a cell search has converged once the second half of its work has replaced at most
 /// this fraction of its nearest matches.
-const MAX_REPLACED_FRACTION: f64 = 0.08;
+const MAX_REPLACED_FRACTION: f64 = 0.05;
 /// It then has typically cost this multiple of the codes before its first test.
 const CELL_SEARCH_FACTOR: f64 = 2.0;
 
 /// A traversal misses matches behind the nodes that its filter rejects. Cells replace it if the rank of its
 /// last result among all nodes exceeds both this multiple of that with an independent filter, and this
 /// multiple of `result_count`.
-const MAX_RANK_RATIO: f64 = 4.0;
-const MAX_RANK_PER_RESULT: f64 = 16.0;
+const MAX_RANK_RATIO: f64 = 2.0;
+const MAX_RANK_PER_RESULT: f64 = 4.0;
 
 /// Estimates for one filter at the pinned position.
 #[derive(Clone, Copy, Debug, PartialEq)]
