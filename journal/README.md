@@ -54,6 +54,7 @@ product as it is.
 - [Shortening the serial path of a small batch](write-serial-path.md)
 - [Planning batches while earlier ones commit](planning-ahead.md)
 - [A record carries only the fields that changed](document-patches.md)
+- [Unindexed fields in slots of vector tables](payload-slots.md)
 - [Pruning on interleaved codes](graph-pruning.md)
 - [Where a key's version lives](versioned-writes.md)
 

@@ -61,8 +61,9 @@ def test_sync_without_the_vectors_of_a_dropped_index(cluster: Cluster, primary: 
 
 def test_redo_without_storing_vectors_that_have_codes(cluster: Cluster) -> None:
     primary, proxy = cluster.start_proxied_primary()
-    for index in range(64):
-        primary.execute("HSET", f"other:{index}", "field", random.Random(index).randbytes(1 << 16))
+    long_keys = [random.Random(index).randbytes(1 << 16) for index in range(64)]
+    for key in long_keys:
+        primary.execute("HSET", key, "field", 1)
     proxy.bytes_per_second = 1 << 18
     replica = cluster.start_replica(proxy, vector_storage="remote")
     wait_until(lambda: "fetching a snapshot" in replica.read_log(), "the first stage")
@@ -75,7 +76,7 @@ def test_redo_without_storing_vectors_that_have_codes(cluster: Cluster) -> None:
         catalog.vectors[key] = vector.astype("<f4").tobytes()
         pipeline.hset(f"d:{key}", mapping={"v": catalog.vectors[key]})
     pipeline.execute()
-    primary.execute("DEL", *(f"other:{index}" for index in range(64)))
+    primary.execute("DEL", *long_keys)
     proxy.bytes_per_second = None
     replica.resume()
     wait_for_convergence([primary, replica.wait_until_serving()])

@@ -28,7 +28,9 @@ def is_refused_whole(exec_reply):
 
 def test_commit_pipelined_transactions_that_exceed_one_record_whole_and_in_order(cluster):
     primary = cluster.start_primary()
-    execute_commands(primary, (("HSET", number, "body", bytes(MIB)) for number in range(280)))
+    # An indexed field stays in its document, which every write of the key replaces.
+    primary.execute("FT.CREATE", "i", "SCHEMA", "body", "NUMERIC")
+    execute_commands(primary, (("HSET", number, "body", b"0" * MIB) for number in range(280)))
     transactions = [
         [("HINCRBY", "sequence", "n", 1), ("HINCRBY", number, "n", 1)] for number in range(280)
     ]

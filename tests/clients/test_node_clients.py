@@ -111,7 +111,7 @@ def test_read_from_replica_only_once_it_serves(cluster: Cluster, name: str) -> N
     primary, proxy = cluster.start_proxied_primary()
     proxy.bytes_per_second = 200_000
     for number in range(20):
-        primary.execute("HSET", number, "f", os.urandom(1 << 20))
+        primary.execute("HSET", os.urandom(1 << 20) if number else 0, "f", number)
     replica = cluster.start_replica(proxy)
     wait_until(lambda: replica.address.encode() in primary.execute("NODES"), "the replica's status")
     with run_script(name, "replica", [primary]) as script:

@@ -113,7 +113,7 @@ def test_discover_replica_only_once_it_serves(cluster: Cluster) -> None:
     primary, proxy = cluster.start_proxied_primary()
     proxy.bytes_per_second = 200_000
     for number in range(20):
-        primary.execute("HSET", number, "f", os.urandom(1 << 20))
+        primary.execute("HSET", os.urandom(1 << 20), "f", number)
     sentinel = Sentinel([("127.0.0.1", primary.port)])
     replica = cluster.start_replica(proxy)
 

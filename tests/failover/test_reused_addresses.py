@@ -91,7 +91,7 @@ def test_keep_a_syncing_voter_from_a_new_cluster_at_the_address_of_its_primary(
     proxies = cluster.start_proxied_voters()
     voters = list(proxies)
     wait_for_voters(voters)
-    cluster.wait_for_primary().execute("HSET", "own", "field", os.urandom(3 * PAUSE_BYTES))
+    cluster.wait_for_primary().execute("HSET", os.urandom(3 * PAUSE_BYTES), "field", 1)
     wait_for_convergence(voters)
     primary = cluster.wait_for_primary()
     emptied, stopped = (node for node in voters if node is not primary)
@@ -221,7 +221,7 @@ def test_keep_a_replica_with_an_unfinished_sync_from_a_reused_seed(
     cluster: Cluster, has_served: bool
 ) -> None:
     primary, proxy = cluster.start_proxied_primary(cluster_name="own")
-    primary.execute("HSET", "own", "field", os.urandom(3 * PAUSE_BYTES))
+    primary.execute("HSET", os.urandom(3 * PAUSE_BYTES), "field", 1)
     if not has_served:
         proxy.pause_byte_count = PAUSE_BYTES
     foreign = cluster.create_node(cluster_name="foreign")

@@ -130,10 +130,9 @@ def test_send_a_snapshot_to_a_voter_that_fell_behind_the_log(cluster: Cluster) -
 def test_keep_the_transfer_of_a_voter_while_the_primary_restarts(cluster: Cluster) -> None:
     proxies = cluster.start_proxied_voters()
     primary, emptied, _ = voters = list(proxies)
+    # Keys belong to the first stage of a sync.
     for number in range(200):
-        primary.execute(
-            "HSET", f"large:{number}", "value", random.Random(number).randbytes(200_000)
-        )
+        primary.execute("HSET", random.Random(number).randbytes(200_000), "value", 1)
     wait_for_convergence(voters)
     for voter in voters:
         voter.execute("SAVE")

@@ -1,5 +1,6 @@
 """Probes, metrics and the status page."""
 
+import random
 import re
 from pathlib import Path
 
@@ -67,8 +68,9 @@ def test_show_live_cluster_in_browser(
         cells = page.locator("tr", has_text=f"└─ {replica.address}").locator("td")
         expect(cells).to_contain_text([replica.address, "read replica", "serving", "9", "graph"])
 
+        # Keys belong to the first stage, and random ones do not compress.
         for number in range(2000):
-            primary.execute("HSET", f"blob:{number}", "f", bytes(4000))
+            primary.execute("HSET", random.Random(number).randbytes(4000), "f", 1)
         proxy.bytes_per_second = 100_000
         replica.kill()
         syncing = cluster.start_replica(proxy, shards=24, password_file=password_file)

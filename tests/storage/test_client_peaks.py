@@ -102,7 +102,8 @@ def test_refuse_writes_before_files_on_a_tmpfs_fill_the_cgroup(
 def test_survive_a_checkpoint_of_a_replica_on_a_tmpfs(cgroup: Path, cluster: Cluster) -> None:
     primary = cluster.start_primary(max_memory="2gb")
     for number in range(132):
-        primary.execute("HSET", number, "f", bytes(4 * MIB))
+        # Zeros would be holes in the file.
+        primary.execute("HSET", number, "f", b"x" * (4 * MIB))
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as stack:
         replica = join_cgroup(cluster.create_node(data_dir=directory), cgroup)
         stack.callback(replica.kill)

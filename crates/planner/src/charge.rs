@@ -17,6 +17,7 @@ use vecgraft_state::catalog::{IndexEntry, IndexId};
 use vecgraft_state::decoded_document::DecodedDocument;
 use vecgraft_state::document::Document;
 use vecgraft_state::overlay::Entry;
+use vecgraft_state::payload::{MAX_SLOT_BYTES, MIN_SLOT_BYTES, choose_slot_bytes};
 use vecgraft_state::table::MIN_TABLE_BYTES;
 
 /// Length prefixes and flags of a document, and of a field.
@@ -218,6 +219,18 @@ impl BatchPlan<'_> {
                 let shared = shared.as_deref_mut();
                 charge = charge + self.estimate_row(entry.stored, document, index, row, shared);
             }
+        }
+        // A loaded payload counts among the fields, because all of it may move to new slots.
+        let mut old_bytes = old_bytes;
+        if let Some(payload) = &document.payload {
+            document_bytes += payload.layout.bytes.len();
+            old_bytes += payload.loaded_bytes.map_or(0, <[u8]>::len);
+        }
+        if document_bytes >= MIN_SLOT_BYTES {
+            let last_bytes = document_bytes % MAX_SLOT_BYTES;
+            let slot_count = document_bytes.div_ceil(MAX_SLOT_BYTES);
+            document_bytes +=
+                choose_slot_bytes(last_bytes) - last_bytes + SLOT_MEMORY_BYTES * slot_count;
         }
         charge.record_bytes += document_bytes;
         charge.stored_bytes = charge.record_bytes;

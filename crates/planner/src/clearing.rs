@@ -97,7 +97,10 @@ impl SlotClearer {
             }
             None => {
                 let used_count = state.keyspace.count_references(table.id);
-                (used_count, used_count / DROPPED_SLOTS_PER_FREE_SLOT)
+                match state.catalog.payload_table_ids.contains(&table.id) {
+                    true => (used_count, used_count / USED_SLOTS_PER_FREE_SLOT),
+                    false => (used_count, used_count / DROPPED_SLOTS_PER_FREE_SLOT),
+                }
             }
         };
         let free_count = (table.get_slot_count().saturating_sub(used_count))

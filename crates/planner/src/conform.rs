@@ -77,6 +77,15 @@ fn load_indexed_values(
     index: &IndexEntry,
     tables: &[Arc<Table>],
 ) -> bool {
+    if document.needs_payload(
+        index
+            .definition
+            .fields
+            .iter()
+            .map(|own| &own.identifier[..]),
+    ) {
+        document.load_payload();
+    }
     index.definition.fields.iter().all(|definition| {
         let Some(field_index) = document.find_field_index(&definition.identifier) else {
             return true;

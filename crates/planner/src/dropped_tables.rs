@@ -1,18 +1,19 @@
-//! Empties the tables of dropped indexes, and removes those that are empty.
+//! Empties the tables of dropped indexes and retired payload tables, and removes those that are empty.
 //!
 //! A vector that another table has too loses its reference. The vectors of a table that is mostly
 //! unused are *evacuated*: they move to a new, dense table without an index. Both go in the order of
 //! the slots, so that `clearing` frees the memory as they proceed. Neither adds a document to an index.
 //!
-//! Every node keeps documents in memory, whatever its vector storage. So vectors move into their
-//! documents only if they are smaller than an empty table.
+//! Vectors that are together smaller than an empty table become ordinary values. Payload always moves,
+//! to the open table of its size.
 
 use crate::charge::Charge;
+use crate::payload_tables::is_sparse;
 use crate::sweep::Step;
 use crate::{BatchPlan, MemoryUse};
 use std::collections::BTreeMap;
 use vecgraft_model::{NodeId, TableId};
-use vecgraft_state::catalog::TableEntry;
+use vecgraft_state::catalog::{Catalog, TableEntry};
 use vecgraft_state::decoded_document::estimate_decoded_bytes;
 use vecgraft_state::document::{Document, FieldValue};
 use vecgraft_state::store::State;
@@ -38,6 +39,9 @@ impl TableCursors {
         let mut entries = state.catalog.tables.iter().zip(&state.tables);
         entries.any(|(entry, table)| {
             let mut get_memory = || *memory.get_or_insert_with(&measure_memory);
+            if state.catalog.payload_table_ids.contains(&entry.id) {
+                return is_sparse(state, table, get_memory);
+            }
             is_unused(state, entry)
                 || (!entry.is_indexed
                     && (self.find_pass(state, table, &mut get_memory)).is_some_and(
@@ -71,7 +75,12 @@ impl TableCursors {
 }
 
 fn is_unused(state: &State, table: &TableEntry) -> bool {
-    !table.is_indexed && state.keyspace.count_references(table.id) == 0
+    is_closed(&state.catalog, table) && state.keyspace.count_references(table.id) == 0
+}
+
+/// Returns whether the table takes neither indexed vectors nor payload.
+fn is_closed(catalog: &Catalog, table: &TableEntry) -> bool {
+    !table.is_indexed && !catalog.payload_table_ids.contains(&table.id)
 }
 
 fn count_referenced_bytes(state: &State, table: &Table) -> u64 {
@@ -100,13 +109,14 @@ fn find_rewritten_document<'a>(
             references.count() > 1 && { references }.any(|other| other.table_id == table.id)
         }
     };
-    (evacuates || document.get_fields().any(is_copy)).then_some(document)
+    let has_payload = || (document.get_payload_references()).any(|own| own.table_id == table.id);
+    (evacuates || has_payload() || document.get_fields().any(is_copy)).then_some(document)
 }
 
 fn estimate_rewrite(document: Document) -> Charge {
     Charge {
-        record_bytes: document.get_bytes().len(),
-        stored_bytes: document.get_bytes().len(),
+        record_bytes: document.count_whole_bytes(),
+        stored_bytes: document.count_whole_bytes(),
         growth_bytes: estimate_decoded_bytes(document),
         ..Charge::default()
     }
@@ -118,9 +128,13 @@ impl<'a> BatchPlan<'a> {
         if (self.overlay.catalog.tables.iter()).any(|table| is_unused(state, table)) {
             (self.edit_catalog().tables).retain(|table| !is_unused(state, table));
         }
+        self.retire_payload_tables();
         let catalog = &self.overlay.catalog;
         (cursors.0).retain(|(table_id, _), _| catalog.find_table(*table_id).is_some());
-        let dropped_entries = catalog.tables.iter().filter(|entry| !entry.is_indexed);
+        let dropped_entries = catalog
+            .tables
+            .iter()
+            .filter(|entry| is_closed(catalog, entry));
         for table in Vec::from_iter(dropped_entries.filter_map(|entry| state.find_table(entry.id)))
         {
             if let Some((evacuates, mut cursor)) = cursors.find_pass(state, table, || self.memory) {
@@ -148,11 +162,12 @@ impl<'a> BatchPlan<'a> {
                 continue;
             };
             let mut charge = self.charge + estimate_rewrite(stored);
-            charge.growth_bytes += self.overlay.decoded_bytes;
+            charge.growth_bytes +=
+                self.overlay.decoded_bytes + self.overlay.payload_buffers.get_memory_bytes();
             if !self.has_step_bytes(step) || !self.memory.has_record_capacity(charge) {
                 return slot;
             }
-            let entry_index = self.overlay.load_entry(stored.get_key());
+            let entry_index = self.load_for_edit(stored.get_key(), 0);
             let mut moved_field_index = None;
             if let Some(document) = &mut self.overlay.entries[entry_index].current {
                 for (index, field) in document.fields.iter_mut().enumerate().filter(|_| evacuates) {

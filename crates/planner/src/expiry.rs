@@ -234,7 +234,7 @@ impl<'a> BatchPlan<'a> {
 
     /// Returns whether the key exists and had another expiry.
     fn replace_expiry(&mut self, key: &'a [u8], expiry_unix_ms: Option<u64>) -> bool {
-        let entry_index = self.load_for_edit(key, 0);
+        let entry_index = self.overlay.load_entry(key);
         let document = self.overlay.entries[entry_index].current.as_mut();
         let Some(document) = document.filter(|document| document.expiry_unix_ms != expiry_unix_ms)
         else {

@@ -1,15 +1,18 @@
 //! Derives a record from the final overlay of a batch. The first step, which needs the publish lock,
-//! encodes the documents and assigns slots to new vectors. The second plans the graphs.
+//! encodes the documents and assigns slots to new vectors and payload. The second plans the graphs.
 //!
 //! Only the last version of each key is recorded, so rewriting a hot key costs one graph insert.
 
 mod documents;
+mod payload;
 mod slots;
 
 use crate::clearing::SlotClearer;
+use crate::payload_tables::{SlotAllocator, SlotCursors};
 use crate::table_plan::{GraphInputs, TablePlan, plan_graphs};
 use crate::{BatchPlan, PlanError};
 use documents::EncodedChanges;
+use payload::pack_payload;
 use slots::{assign_slots, find_plan_index};
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -38,6 +41,7 @@ impl BatchPlan<'_> {
         pending: &'t PendingRecords,
         sweep_percent: u8,
         clearer: Option<&mut SlotClearer>,
+        slot_cursors: &mut SlotCursors,
     ) -> RecordDraft<'t> {
         let (state, catalog) = (self.overlay.state, &*self.overlay.catalog);
         let parent = pending.get_last_cursor().unwrap_or(state.cursor);
@@ -53,6 +57,7 @@ impl BatchPlan<'_> {
             transactions,
             &mut plans,
         );
+        let layouts = self.pack_payloads(pending, slot_cursors, &mut plans);
         let (entries, charges, expiry) = (
             &self.overlay.entries,
             &self.entry_charges,
@@ -60,7 +65,8 @@ impl BatchPlan<'_> {
         );
         // Every written entry has a charge.
         let changes = map_ranges(charges.len(), |range| {
-            EncodedChanges::encode_entries(&entries[range.clone()], &charges[range], expiry)
+            let (entries, layouts) = (&entries[range.clone()], &layouts[range.clone()]);
+            EncodedChanges::encode_entries(entries, layouts, &charges[range], expiry)
         });
         let mut digests = parent.digests;
         digests.documents *= u64::from(!self.overlay.is_flushed);
@@ -96,6 +102,37 @@ impl BatchPlan<'_> {
             may_change_graphs: self.may_change_graphs(),
             graph_timeout: self.limits.graph_timeout,
         }
+    }
+
+    /// Returns the result of `pack_payload` for each entry, and adds the new tables to `plans`.
+    fn pack_payloads<'t>(
+        &mut self,
+        pending: &'t PendingRecords,
+        cursors: &mut SlotCursors,
+        plans: &mut Vec<TablePlan<'t>>,
+    ) -> Vec<Option<Vec<u8>>> {
+        let catalog = &*self.overlay.catalog;
+        let mut allocator = SlotAllocator {
+            state: self.overlay.state,
+            storage: self.storage,
+            pending,
+            cursors,
+            plans,
+            catalog,
+            new_entries: Vec::new(),
+            searches: Vec::new(),
+        };
+        let layouts = Vec::from_iter(self.overlay.entries.iter_mut().map(|entry| {
+            let document = entry.current.as_mut().filter(|_| entry.is_written)?;
+            pack_payload(document, catalog, |bytes| allocator.insert_slot(bytes))
+        }));
+        for entry in allocator.new_entries {
+            let catalog = self.edit_catalog();
+            catalog.next_table_id = entry.id.0 + 1;
+            catalog.payload_table_ids.push(entry.id);
+            catalog.tables.push(entry);
+        }
+        layouts
     }
 }
 

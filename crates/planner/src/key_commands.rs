@@ -25,7 +25,7 @@ impl<'a> BatchPlan<'a> {
         for (name, value) in fields.clone() {
             check_written_field(&self.overlay.catalog, key, name, &value)?;
         }
-        let entry_index = self.load_for_edit(key, fields.len());
+        let entry_index = self.load_fields(key, fields.clone().map(|(name, _)| name));
         let (tables, mut empty_document) = (&self.overlay.state.tables, DecodedDocument::new(key));
         empty_document.catalog_version = self.overlay.catalog.version;
         let old_document = self.overlay.entries[entry_index]
@@ -48,6 +48,15 @@ impl<'a> BatchPlan<'a> {
             return Ok(0);
         }
         let byte_count = estimate_new_byte_count(old_document, fields.clone(), &field_indexes);
+        let payload_bytes =
+            (old_document.get_unloaded_payload()).map(|own| own.layout.count_field_bytes());
+        if payload_bytes
+            .is_some_and(|payload_bytes| byte_count + payload_bytes > MAX_DOCUMENT_BYTES)
+        {
+            // The limit leaves out the lengths of the fields.
+            self.load_for_edit(key, 0);
+            return self.set_fields(key, fields);
+        }
         if byte_count > MAX_DOCUMENT_BYTES {
             return Err(CommandError::LimitExceeded(format!(
                 "document would have {byte_count} bytes: expected at most {MAX_DOCUMENT_BYTES}"
@@ -63,8 +72,8 @@ impl<'a> BatchPlan<'a> {
                 document.set_field(index, Field::new(name, value));
             }
         }
-        conform_document(document, &self.overlay.catalog, tables, Writer::Client);
         let added_count = document.fields.len() - old_field_count;
+        conform_document(document, &self.overlay.catalog, tables, Writer::Client);
         self.overlay.decoded_bytes += DECODED_FIELD_BYTES * added_count;
         self.mark_written(entry_index);
         Ok(added_count)
@@ -76,7 +85,7 @@ impl<'a> BatchPlan<'a> {
         name: &'a [u8],
         value: &'a [u8],
     ) -> Result<usize, CommandError> {
-        let entry_index = self.load_for_edit(key, 1);
+        let entry_index = self.load_fields(key, [name].into_iter());
         match &self.overlay.entries[entry_index].current {
             Some(document) if document.find_field(name).is_some() => Ok(0),
             _ => self.set_fields(key, [(name, value.into())].into_iter()),
@@ -90,7 +99,7 @@ impl<'a> BatchPlan<'a> {
         fields: &'a [(Bytes, Bytes)],
         must_exist: Option<bool>,
     ) -> Result<usize, CommandError> {
-        let entry_index = self.load_for_edit(key, fields.len());
+        let entry_index = self.load_fields(key, fields.iter().map(|(name, _)| &name[..]));
         let document = self.overlay.entries[entry_index].current.as_ref();
         let has_field = |name: &Bytes| document.is_some_and(|own| own.find_field(name).is_some());
         if must_exist
@@ -127,11 +136,33 @@ impl<'a> BatchPlan<'a> {
         deleted_count
     }
 
-    /// Returns the index of the entry of `key`, for a command with `name_count` field names.
+    /// Returns the index of the entry of `key` with all its fields, for a command with `name_count` names.
     pub(crate) fn load_for_edit(&mut self, key: &'a [u8], name_count: usize) -> usize {
+        self.load_document(key, name_count, |_| true)
+    }
+
+    /// Like `load_for_edit`, for a command that only reads or sets `names`. It loads no payload that
+    /// cannot have one of them.
+    pub(crate) fn load_fields<'n>(
+        &mut self,
+        key: &'a [u8],
+        names: impl ExactSizeIterator<Item = &'n [u8]>,
+    ) -> usize {
+        self.load_document(key, names.len(), |document| document.needs_payload(names))
+    }
+
+    fn load_document(
+        &mut self,
+        key: &'a [u8],
+        name_count: usize,
+        needs_payload: impl FnOnce(&DecodedDocument) -> bool,
+    ) -> usize {
         let old_entry_count = self.overlay.entries.len();
         let entry_index = self.overlay.load_entry(key);
         if let Some(document) = &mut self.overlay.entries[entry_index].current {
+            if needs_payload(document) {
+                document.load_payload();
+            }
             document.prepare_edit(name_count, entry_index < old_entry_count);
         }
         entry_index
@@ -140,15 +171,22 @@ impl<'a> BatchPlan<'a> {
     /// Keeps the hash that `command` reads decoded, so that further reads of a wide one are cheap.
     pub(crate) fn load_for_read(&mut self, command: &'a ReadCommand) {
         use ReadCommand::*;
-        if let HashGet { key, .. }
-        | HashGetMany { key, .. }
-        | HashLength { key }
-        | HashExists { key, .. }
-        | HashValueLength { key, .. } = command
-            && !self.exceeds_peak_share(25)
-        {
-            self.load_for_edit(key, 0);
-        }
+        let (key, names) = match command {
+            _ if self.exceeds_peak_share(25) => return,
+            HashGet { key, field } | HashValueLength { key, field } => {
+                (key, Some(std::slice::from_ref(field)))
+            }
+            HashGetMany { key, fields } => (key, Some(&fields[..])),
+            HashLength { key }
+            | HashExists { key, .. }
+            | HashKeys { key }
+            | HashValues { key }
+            | HashGetAll { key } => (key, None),
+            _ => return,
+        };
+        self.load_document(key, 0, |document| {
+            names.is_none_or(|names| document.needs_payload(names.iter().map(|name| &name[..])))
+        });
     }
 
     pub(crate) fn increment_integer(
@@ -221,7 +259,7 @@ impl<'a> BatchPlan<'a> {
         name: &[u8],
         parse: impl Fn(&str) -> Option<Number>,
     ) -> Option<Number> {
-        let entry_index = self.load_for_edit(key, 1);
+        let entry_index = self.load_fields(key, [name].into_iter());
         match self.overlay.entries[entry_index]
             .current
             .as_ref()

@@ -18,6 +18,7 @@ mod graph_jobs;
 mod key_commands;
 mod lookahead;
 mod memory;
+mod payload_tables;
 mod record_size;
 mod speculation;
 mod sweep;
@@ -50,6 +51,7 @@ use vecgraft_state::Store;
 use vecgraft_state::effort::Calibration;
 use vecgraft_state::keyspace::KeyHash;
 use vecgraft_state::overlay::Overlay;
+use vecgraft_state::payload::PayloadBuffers;
 use vecgraft_state::pending::PendingRecords;
 use vecgraft_state::proposal::check_proposal;
 use vecgraft_state::reply_budget::ReplyCharge;
@@ -109,6 +111,7 @@ pub struct Planner {
     write_history: WriteHistory,
     trainer: training::Trainer,
     clearer: clearing::SlotClearer,
+    slot_cursors: payload_tables::SlotCursors,
     memory: MemoryEstimator,
     /// `None` if the steps must not depend on time.
     backfill_pace: Option<BackfillPace>,
@@ -279,8 +282,9 @@ impl Planner {
             .map_or(max_count, |pace| pace.get_inserts_per_thread(max_count));
         let old_sweep = self.find_sweep(state).cloned().unwrap_or_default();
         let mut sweep = old_sweep.clone();
+        let payload_buffers = PayloadBuffers::default();
         let mut overlay = Overlay::new(state, transactions.len());
-        overlay.pending = &self.pending;
+        (overlay.pending, overlay.payload_buffers) = (&self.pending, &payload_buffers);
         let mut batch = BatchPlan {
             store,
             storage: &store.options.vector_storage,
@@ -338,7 +342,15 @@ impl Planner {
         let reply_charge = batch.reply_charge.take();
         let written_keys = take(&mut batch.written_keys);
         let clearer = (!is_ahead).then_some(&mut self.clearer);
-        let draft = batch.draft_record(transactions, &self.pending, sweep_percent, clearer);
+        let draft = batch.draft_record(
+            transactions,
+            &self.pending,
+            sweep_percent,
+            clearer,
+            &mut self.slot_cursors,
+        );
+        let payload_damage = payload_buffers.get_damage().cloned();
+        drop(payload_buffers);
         let old_tables = state.tables.clone();
         drop(guard);
         let mut inputs = GraphInputs {
@@ -357,6 +369,10 @@ impl Planner {
             .find_map(|table| table.vectors.get_damage())
         {
             return Err(PlanError::Internal(damage.to_string()));
+        }
+        if let Some(reason) = payload_damage {
+            store.memory_damage.get_or_init(|| reason.clone());
+            return Err(PlanError::Internal(reason));
         }
         let (record, effects) = (record?.map(Bytes::from), inputs.effects);
         let record_bytes = record.as_deref().unwrap_or_default();

@@ -157,6 +157,7 @@ impl BatchPlan<'_> {
         compute_peak_bytes(charge)
             + ENTRY_BYTES * self.overlay.entries.len() as u64
             + self.overlay.decoded_bytes as u64
+            + self.overlay.payload_buffers.get_memory_bytes() as u64
             + REPLY_COPY_COUNT * self.reply_bytes as u64
     }
 

@@ -9,13 +9,14 @@ use vecgraft_model::*;
 use vecgraft_state::Store;
 use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::catalog::Catalog;
-use vecgraft_state::decoded_document::{DecodedDocument, estimate_decoded_bytes};
+use vecgraft_state::decoded_document::{DecodedDocument, estimate_list_bytes};
 use vecgraft_state::document::{
     Document, DocumentBuilder, FieldValue, ReferenceList, VectorReference,
 };
 use vecgraft_state::index_info::count_document;
 use vecgraft_state::keyspace::{DocumentId, KeyHash, SlotAddress};
 use vecgraft_state::overlay::Overlay;
+use vecgraft_state::payload::PayloadSelection;
 use vecgraft_state::pin::{Pin, ReadError, UndoReader};
 use vecgraft_state::pinned_index::PinnedIndex;
 use vecgraft_state::read::{ReadSource, Reader};
@@ -85,21 +86,26 @@ impl ExecuteReads for Store {
                 keys.len() > MAX_CHEAP_KEY_COUNT
             }
             ReadCommand::Search(request) => self.is_expensive_search(request),
-            ReadCommand::HashGet { field, .. } => {
-                may_block_on_fields(self, std::slice::from_ref(field))
+            ReadCommand::HashGet { key, field } | ReadCommand::HashValueLength { key, field } => {
+                may_block_on_fields(self, key, std::slice::from_ref(field))
             }
-            ReadCommand::HashGetMany { fields, .. } => may_block_on_fields(self, fields),
-            ReadCommand::HashGetAll { .. }
-            | ReadCommand::HashValues { .. }
-            | ReadCommand::HashValueLength { .. } => self.may_block_on_vectors(),
+            ReadCommand::HashGetMany { key, fields } => may_block_on_fields(self, key, fields),
+            ReadCommand::HashGetAll { .. } | ReadCommand::HashValues { .. } => {
+                self.may_block_on_vectors()
+            }
+            ReadCommand::HashKeys { .. }
+            | ReadCommand::HashLength { .. }
+            | ReadCommand::HashExists { .. } => {
+                self.may_block_on_vectors() && self.state.read().catalog.has_unindexed_tables()
+            }
             ReadCommand::IndexInfo { .. } => self.state.read().has_partial_record(),
             _ => false,
         }
     }
 }
 
-fn may_block_on_fields(store: &Store, fields: &[Bytes]) -> bool {
-    store.may_block_on_vectors() && store.state.read().catalog.may_hold_vectors(fields)
+fn may_block_on_fields(store: &Store, key: &[u8], fields: &[Bytes]) -> bool {
+    store.may_block_on_vectors() && store.state.read().catalog.may_hold_in_table(key, fields)
 }
 
 /// The undo log has no counts and digests, so those that the commands ask for are taken at once.
@@ -304,29 +310,32 @@ impl ReadSource for PinnedSource<'_> {
         &mut self,
         key: &[u8],
         names: Option<&[&[u8]]>,
-        charge_copy: impl FnOnce(usize) -> Result<(), CommandError>,
+        mut charge_copy: impl FnMut(usize) -> Result<(), CommandError>,
         visit: impl FnOnce(Option<&DecodedDocument>) -> Output,
     ) -> Result<Output, ReadError> {
         let needs_value =
             |name: &[u8]| names.is_none_or(|names| names.binary_search(&name).is_ok());
+        let selection = match names {
+            None => PayloadSelection::AllFields,
+            Some([]) => PayloadSelection::AllNames,
+            Some(names) => PayloadSelection::Fields(names),
+        };
         let state = self.pin.undo.lock_state(self.store)?;
-        let bytes = (self.find_document(&state, key))
-            .map(|hash| {
-                copy_fields(
-                    hash,
-                    needs_value,
-                    names.is_some_and(|names| !names.is_empty()),
-                    charge_copy,
-                )
-            })
-            .transpose()?;
-        drop(state);
-        let Some(bytes) = bytes else {
+        let Some(hash) = self.find_document(&state, key) else {
+            drop(state);
             return Ok(visit(None));
         };
+        let needs_payload = selection.needs_payload(hash);
+        let omits_fields = !needs_payload && matches!(selection, PayloadSelection::Fields(_));
+        let mut bytes = copy_fields(hash, needs_value, omits_fields, &mut charge_copy)?;
+        drop(state);
+        if needs_payload {
+            let hash = Document::from_valid_bytes(&bytes);
+            bytes = (self.pin.undo).expand_document(self.store, hash, selection, charge_copy)?;
+        }
         let document = Document::from_valid_bytes(&bytes);
         let mut charge = ReplyCharge::default();
-        charge.grow_to(estimate_decoded_bytes(document))?;
+        charge.grow_to(estimate_list_bytes(document))?;
         let mut hash = DecodedDocument::decode_document(document);
         for field in &mut hash.fields {
             if field.value.is_none() && needs_value(field.name) {
@@ -414,7 +423,7 @@ impl ReadSource for PinnedSource<'_> {
 }
 
 /// Encodes the fields of `document`, leaving blank the long values that `needs_value` rejects.
-/// With `omits_fields`, it may leave out the fields that `needs_value` rejects.
+/// With `omits_fields`, it may leave out the payload and the fields that `needs_value` rejects.
 fn copy_fields(
     document: Document,
     needs_value: impl Fn(&[u8]) -> bool,
@@ -437,6 +446,9 @@ fn copy_fields(
     charge_copy(byte_count)?;
     let mut bytes = Vec::with_capacity(byte_count);
     let mut builder = DocumentBuilder::begin_document(&mut bytes, &[], 0, None, &[], 0);
+    if let Some(layout) = document.get_payload().filter(|_| !omits_fields) {
+        builder.push_payload(layout.bytes);
+    }
     for (name, value) in list_fields() {
         match value {
             FieldValue::Inline(value) if is_omitted(name, value) => {

@@ -10,6 +10,7 @@ use vecgraft_model::{
     SearchResponse,
 };
 use vecgraft_state::document::FieldValue;
+use vecgraft_state::payload::PayloadSelection;
 use vecgraft_state::pin::ReadError;
 use vecgraft_state::reply_budget::ReplyCharge;
 use vecgraft_state::store::State;
@@ -67,46 +68,67 @@ impl Search<'_> {
         };
         let mut has_reserved = false;
         let (hits, get_id) = (&context.hits[page], |hit: &Hit| hit.document_id);
-        (self.undo).visit_documents(self.store, hits, get_id, |index, document, state| {
-            let (hit, document) = (hits[index], document.expect("a hit's document must exist"));
-            writer.response.push_hit(document.get_key());
-            for Column { name, source } in &columns {
-                match *source {
-                    ColumnSource::Score { clause_index } => {
-                        let distance = match self.ranges.get(clause_index) {
-                            Some(range) => range.distances.get(&hit.document_id).copied(),
-                            None => Some(hit.distance),
-                        };
-                        if let Some(distance) = distance {
-                            writer.write_score(
-                                name,
-                                plan.clauses[clause_index].compute_score(distance),
-                            );
+        let mut unindexed_names = SmallVec::<[&[u8]; 8]>::new();
+        for column in &columns {
+            if let ColumnSource::HashField { identifier } = column.source
+                && (definition.fields.iter()).all(|field| field.identifier != identifier)
+            {
+                unindexed_names.push(identifier);
+            }
+        }
+        unindexed_names.sort_unstable();
+        let selection = match self.request.projection {
+            Projection::AllFields => PayloadSelection::AllFields,
+            _ => PayloadSelection::Fields(&unindexed_names),
+        };
+        (self.undo).visit_whole_documents(
+            self.store,
+            hits,
+            get_id,
+            selection,
+            |index, document, state| {
+                let (hit, document) = (hits[index], document.expect("a hit's document must exist"));
+                writer.response.push_hit(document.get_key());
+                for Column { name, source } in &columns {
+                    match *source {
+                        ColumnSource::Score { clause_index } => {
+                            let distance = match self.ranges.get(clause_index) {
+                                Some(range) => range.distances.get(&hit.document_id).copied(),
+                                None => Some(hit.distance),
+                            };
+                            if let Some(distance) = distance {
+                                writer.write_score(
+                                    name,
+                                    plan.clauses[clause_index].compute_score(distance),
+                                );
+                            }
+                        }
+                        ColumnSource::HashField { identifier } => {
+                            if let Some(value) = document.find_field(identifier) {
+                                writer.write_field(state, name, value)?;
+                            } else if identifier == KEY_FIELD {
+                                writer.response.push_field(name, document.get_key());
+                            }
                         }
                     }
-                    ColumnSource::HashField { identifier } => {
-                        if let Some(value) = document.find_field(identifier) {
+                }
+                if matches!(self.request.projection, Projection::AllFields) {
+                    for (name, value) in document.get_fields() {
+                        if name != POSITION_FIELD
+                            && columns.iter().all(|column| column.name != name)
+                        {
                             writer.write_field(state, name, value)?;
-                        } else if identifier == KEY_FIELD {
-                            writer.response.push_field(name, document.get_key());
                         }
                     }
                 }
-            }
-            if matches!(self.request.projection, Projection::AllFields) {
-                for (name, value) in document.get_fields() {
-                    if name != POSITION_FIELD && columns.iter().all(|column| column.name != name) {
-                        writer.write_field(state, name, value)?;
-                    }
+                let byte_count = writer.response.get_byte_count();
+                if byte_count > SAMPLE_BYTES && !std::mem::replace(&mut has_reserved, true) {
+                    let expected_bytes = byte_count / (index + 1) * hits.len() / 8 * 9;
+                    (writer.response).reserve_bytes(expected_bytes.min(MAX_RESPONSE_BYTES));
                 }
-            }
-            let byte_count = writer.response.get_byte_count();
-            if byte_count > SAMPLE_BYTES && !std::mem::replace(&mut has_reserved, true) {
-                let expected_bytes = byte_count / (index + 1) * hits.len() / 8 * 9;
-                (writer.response).reserve_bytes(expected_bytes.min(MAX_RESPONSE_BYTES));
-            }
-            Ok(writer.check_byte_count()?)
-        })?;
+                Ok(writer.check_byte_count()?)
+            },
+        )?;
         for reads in &writer.deferred_reads {
             let buffer = &mut context.vector_buffer;
             (self.undo).visit_vectors(

@@ -203,7 +203,7 @@ impl Store {
             }
             None => StateAccess::Shared(&self.state),
         };
-        let mut writer = SliceWriter::new(access, is_parallel, policy);
+        let mut writer = SliceWriter::new(access, tables, is_parallel, policy);
         (writer.appends_steps, writer.changed_ids) = (is_undoable, unlinked_ids);
         let graph_result =
             writer.write_slices(&net.changes, || early_result.map_or_else(write_tables, Ok))?;
@@ -268,9 +268,7 @@ impl Store {
 impl State {
     /// Returns whether the documents of `record` can be written under the current catalog.
     fn keeps_indexes(&self, record: &Record) -> bool {
-        (record.catalog.as_ref()).is_none_or(|new| {
-            new.version == self.catalog.version && new.next_table_id == self.catalog.next_table_id
-        })
+        (record.catalog.as_ref()).is_none_or(|new| new.version == self.catalog.version)
     }
 }
 

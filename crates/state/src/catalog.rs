@@ -39,6 +39,8 @@ pub struct Catalog {
     pub expired_times: ExpiredTimes,
     /// The indexes above `swept_version` whose backfill is complete too. Sorted.
     pub backfilled_ids: Vec<IndexId>,
+    /// The tables without an index that take new [payload](crate::payload), one for each slot size.
+    pub payload_table_ids: Vec<TableId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -53,8 +55,9 @@ pub struct IndexEntry {
 pub struct TableEntry {
     pub id: TableId,
     pub options: VectorOptions,
-    /// False once the index is dropped. The table then has no graph, takes only the vectors of a
-    /// sparse table without an index, and is removed when no document refers to it.
+    /// False for payload, and once the index is dropped. The table then has no graph. Unless it is in
+    /// `payload_table_ids`, it takes only the vectors of a sparse table without an index, and is removed
+    /// when no document refers to it.
     pub is_indexed: bool,
     pub calibration: Option<Arc<Calibration>>,
 }
@@ -121,14 +124,25 @@ impl Catalog {
         .ok_or(CommandError::UnknownIndex)
     }
 
-    /// Returns whether the value of one of the hash `fields` can be in a vector table.
-    pub fn may_hold_vectors(&self, fields: &[Bytes]) -> bool {
-        let mut indexed_fields = (self.indexes.iter())
-            .flat_map(|index| index.definition.fields.iter().zip(&index.table_ids));
-        // A dropped index leaves no record of its field's name.
+    /// Returns whether the document that `key` has under this catalog can hold one of `names` in a table.
+    /// A document that an index excludes is not considered.
+    pub fn may_hold_in_table(&self, key: &[u8], names: &[Bytes]) -> bool {
+        let may_hold = |name: &Bytes| {
+            let indexes =
+                (self.list_matching_indexes(key)).filter(|index| !self.needs_backfill(index));
+            let mut fields =
+                indexes.flat_map(|index| index.definition.fields.iter().zip(&index.table_ids));
+            match fields.find(|(field, _)| field.identifier == name) {
+                Some((_, table_id)) => table_id.is_some(),
+                None => self.has_unindexed_tables(),
+            }
+        };
+        names.iter().any(may_hold)
+    }
+
+    /// Returns false if no document has payload, or a vector of a dropped index.
+    pub fn has_unindexed_tables(&self) -> bool {
         self.tables.iter().any(|table| !table.is_indexed)
-            || indexed_fields
-                .any(|(field, table_id)| table_id.is_some() && fields.contains(&field.identifier))
     }
 
     /// Returns the indexes that have a prefix of `key`.
@@ -291,6 +305,10 @@ impl Catalog {
                 "table {} has an invalid id or dimension",
                 table.id.0
             ));
+        }
+        let is_unindexed = |id: &TableId| self.find_table(*id).is_some_and(|own| !own.is_indexed);
+        if let Some(id) = self.payload_table_ids.iter().find(|id| !is_unindexed(id)) {
+            return Err(format!("payload table {} is missing or has an index", id.0));
         }
         let matches_table = |(field, table_id): (&FieldDefinition, &Option<TableId>)| match (
             &field.kind,

@@ -3,6 +3,7 @@
 
 use crate::catalog::{Catalog, CatalogVersion, IndexId, IndexSet};
 use crate::document::{Document, Exclusion, FieldValue, ReferenceList};
+use crate::payload::DecodedPayload;
 use crate::table::{Table, find_table};
 use smallvec::SmallVec;
 use std::borrow::Cow;
@@ -16,12 +17,23 @@ use vecgraft_model::MAX_DIMENSION;
 const MAX_LINEAR_NAME_COUNT: usize = 16;
 /// A hash with more fields gets a [`FieldIndex`] when a batch edits it repeatedly.
 const MAX_UNINDEXED_FIELD_COUNT: usize = 128;
+const MIN_COUNTED_BYTES: usize = 256 << 10;
 /// The memory of a field in a list that has just doubled, or in a list and a [`FieldIndex`].
 pub const DECODED_FIELD_BYTES: usize = 2 * size_of::<Field>();
 
-/// Returns the memory that decoding `document` takes, or 0 if that is evidently a few MiB at most.
+/// Returns the memory that decoding `document` and loading its payload take, or 0 if that is evidently a
+/// few MiB at most.
 pub fn estimate_decoded_bytes(document: Document) -> usize {
-    const MIN_COUNTED_BYTES: usize = 256 << 10;
+    let payload_bytes = (document.get_payload())
+        .filter(|layout| layout.count_field_bytes() >= MIN_COUNTED_BYTES)
+        .map_or(0, |layout| {
+            layout.count_field_bytes() + DECODED_FIELD_BYTES * layout.field_count
+        });
+    estimate_list_bytes(document) + payload_bytes
+}
+
+/// Like [`estimate_decoded_bytes`], without the payload.
+pub fn estimate_list_bytes(document: Document) -> usize {
     match document.get_bytes().len() < MIN_COUNTED_BYTES {
         true => 0,
         false => DECODED_FIELD_BYTES * document.get_fields().count(),
@@ -36,6 +48,8 @@ pub struct DecodedDocument<'a> {
     pub exclusions: SmallVec<[Exclusion; 2]>,
     /// Call `recount_sizes` after changing a value here, and change no name.
     pub fields: SmallVec<[Field<'a>; 4]>,
+    /// `fields` lacks its fields until [`Self::load_payload`]. Only an overlay sets it.
+    pub payload: Option<DecodedPayload<'a>>,
     field_index: Option<Box<FieldIndex<'a>>>,
 }
 
@@ -94,29 +108,29 @@ impl<'a> DecodedDocument<'a> {
             expiry_unix_ms: None,
             exclusions: SmallVec::new(),
             fields: SmallVec::new(),
+            payload: None,
             field_index: None,
         }
     }
 
     pub fn decode_document(document: Document<'a>) -> Self {
-        let decode_field = |(name, value)| match value {
-            FieldValue::Inline(value) => Field::new(name, Cow::Borrowed(value)),
-            FieldValue::Vector(references) => Field {
-                name,
-                value: None,
-                references: references.collect(),
-            },
-        };
         let mut fields = SmallVec::with_capacity(document.get_fields().count());
-        fields.extend(document.get_fields().map(decode_field));
+        fields.extend(document.get_fields().map(Field::decode_field));
         Self {
             key: document.get_key(),
             catalog_version: document.get_catalog_version(),
             expiry_unix_ms: document.get_expiry_unix_ms(),
             exclusions: document.get_exclusions().collect(),
             fields,
+            payload: None,
             field_index: None,
         }
+    }
+
+    /// The caller may then assign any list to `fields`.
+    pub fn take_fields(&mut self) -> SmallVec<[Field<'a>; 4]> {
+        self.field_index = None;
+        std::mem::take(&mut self.fields)
     }
 
     pub fn compute_membership(&self, catalog: &Catalog) -> IndexSet {
@@ -196,6 +210,7 @@ impl<'a> DecodedDocument<'a> {
 
     /// Returns whether the field existed. As in Redis, a wide hash does not keep its order.
     pub fn remove_field(&mut self, name: &[u8]) -> bool {
+        self.load_payload();
         let Some(index) = self.find_field_index(name) else {
             return false;
         };
@@ -247,6 +262,17 @@ impl<'a> Field<'a> {
             name,
             value: Some(value),
             references: ReferenceList::new(),
+        }
+    }
+
+    pub(crate) fn decode_field((name, value): (&'a [u8], FieldValue<'a>)) -> Self {
+        match value {
+            FieldValue::Inline(value) => Self::new(name, Cow::Borrowed(value)),
+            FieldValue::Vector(references) => Self {
+                name,
+                value: None,
+                references: references.collect(),
+            },
         }
     }
 

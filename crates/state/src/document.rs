@@ -3,12 +3,16 @@
 //!
 //! ```text
 //! document  = string(key) varint(catalog_version << 2 | has_extension << 1 | has_expiry)
-//!             [u64 expiry_unix_ms] [extension] field*
+//!             [u64 expiry_unix_ms] [extension] [payload] field*
 //! extension = varint(exclusion_count << 2 | has_key_version) exclusion* [varint(key_version)]
 //! exclusion = u32 (index_id << 1 | is_invalid)
-//! field     = string(name) varint(byte_count << 1 | is_vector) payload
-//! payload   = the value, or if is_vector: (varint(table_id) u32 node_id)+
+//! field     = string(name) varint(byte_count << 1 | is_vector) content
+//! content   = the value, or if is_vector: (varint(table_id) u32 node_id)+
+//! payload   = string("") varint(byte_count << 1 | 1) 0x80 0x00 layout
 //! ```
+//!
+//! `payload` locates the fields that are [not resident](crate::payload). It has the form of a field, so
+//! that a patch leaves it out while it stays.
 //!
 //! A *tombstone* has a key version and no field. It is absent for clients, and its catalog version 0
 //! keeps it out of every index.
@@ -17,6 +21,7 @@
 //! [`DocumentBuilder`], so its accessors cannot fail.
 
 use crate::catalog::{CatalogVersion, IndexId};
+use crate::payload::PayloadLayout;
 use crate::varint::*;
 use smallvec::SmallVec;
 use vecgraft_model::{KeyVersion, NodeId, TableId};
@@ -25,7 +30,10 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Limit of the format. The limit on writes is far lower.
 const MAX_ENCODED_BYTES: usize = 1 << 30;
 
-/// The slot that holds the value of a vector field.
+/// No list of references begins like this, because it is not the shortest varint of its value.
+const PAYLOAD_TAG: [u8; 2] = [0x80, 0];
+
+/// The slot that holds the value of a vector field, or payload.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct VectorReference {
     pub table_id: TableId,
@@ -50,6 +58,23 @@ pub enum FieldValue<'a> {
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
 pub struct VectorReferences<'a>(&'a [u8]);
 
+impl<'a> VectorReferences<'a> {
+    #[inline]
+    pub(crate) fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
+    /// Returns whether the bytes are one or more whole references.
+    pub(crate) fn is_valid(mut self) -> bool {
+        while self.next().is_some() {
+            if self.0.is_empty() {
+                return true;
+            }
+        }
+        false
+    }
+}
+
 impl Iterator for VectorReferences<'_> {
     type Item = VectorReference;
 
@@ -66,6 +91,36 @@ impl Iterator for VectorReferences<'_> {
 #[derive(Clone)]
 pub struct Fields<'a>(&'a [u8]);
 
+impl<'a> Fields<'a> {
+    pub(crate) fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
+    pub(crate) fn count_remaining_bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Returns the bytes of the next `max_count` fields.
+    pub(crate) fn take_encoded(&mut self, max_count: usize) -> &'a [u8] {
+        let start = self.0;
+        self.take(max_count).for_each(drop);
+        &start[..start.len() - self.0.len()]
+    }
+
+    /// Removes the payload, if it is next, and returns its layout.
+    #[inline]
+    fn take_layout(&mut self) -> Option<&'a [u8]> {
+        if self.0.first() != Some(&0) {
+            return None;
+        }
+        let mut later_fields = self.clone();
+        let (_, FieldValue::Vector(references)) = later_fields.next()? else {
+            return None;
+        };
+        (references.0.strip_prefix(&PAYLOAD_TAG)).inspect(|_| *self = later_fields)
+    }
+}
+
 impl<'a> Iterator for Fields<'a> {
     type Item = (&'a [u8], FieldValue<'a>);
 
@@ -73,10 +128,10 @@ impl<'a> Iterator for Fields<'a> {
     fn next(&mut self) -> Option<Self::Item> {
         let name = take_string(&mut self.0)?;
         let header = take_varint(&mut self.0)?;
-        let payload = take_bytes(&mut self.0, header >> 1)?;
+        let content = take_bytes(&mut self.0, header >> 1)?;
         Some(match header & 1 {
-            0 => (name, FieldValue::Inline(payload)),
-            _ => (name, FieldValue::Vector(VectorReferences(payload))),
+            0 => (name, FieldValue::Inline(content)),
+            _ => (name, FieldValue::Vector(VectorReferences(content))),
         })
     }
 }
@@ -97,18 +152,18 @@ impl<'a> Document<'a> {
     /// Returns `None` unless `bytes` is exactly one well-formed document.
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let mut fields = Self(bytes).parse_header()?.fields;
+        if let Some(layout) = fields.take_layout() {
+            PayloadLayout::split_layout(layout).filter(|layout| layout.is_valid())?;
+        }
         while !fields.0.is_empty() {
-            if let (_, FieldValue::Vector(mut references)) = fields.next()? {
-                references.next()?;
-                while !references.0.is_empty() {
-                    references.next()?;
-                }
+            if let (_, FieldValue::Vector(references)) = fields.next()? {
+                references.is_valid().then_some(())?;
             }
         }
         (bytes.len() <= MAX_ENCODED_BYTES).then_some(Self(bytes))
     }
 
-    /// Splits the bytes of a document before its first field. Returns `None` if they end earlier.
+    /// Splits the bytes of a document before its payload and fields. Returns `None` if they end earlier.
     #[inline]
     pub fn split_header(bytes: &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {
         let fields = Self(bytes).parse_header()?.fields.0;
@@ -171,9 +226,22 @@ impl<'a> Document<'a> {
             && (self.get_exclusions()).all(|exclusion| exclusion.index_id != index_id)
     }
 
+    /// Returns the resident fields, which include those of every index that contains the document.
     #[inline]
     pub fn get_fields(self) -> Fields<'a> {
-        self.get_header().fields
+        let mut fields = self.get_header().fields;
+        fields.take_layout();
+        fields
+    }
+
+    #[inline]
+    pub fn get_payload(self) -> Option<PayloadLayout<'a>> {
+        PayloadLayout::split_layout(self.get_header().fields.take_layout()?)
+    }
+
+    /// Returns the size of the document and of the fields in its payload.
+    pub fn count_whole_bytes(self) -> usize {
+        self.0.len() + (self.get_payload()).map_or(0, PayloadLayout::count_field_bytes)
     }
 
     #[inline]
@@ -191,18 +259,30 @@ impl<'a> Document<'a> {
         }
     }
 
+    /// Returns the slots of the vector fields.
     #[inline]
-    pub fn get_vector_references(self) -> impl Iterator<Item = VectorReference> + 'a {
+    pub fn get_field_references(self) -> impl Iterator<Item = VectorReference> + 'a {
         self.get_fields().flat_map(|(_, value)| match value {
             FieldValue::Inline(_) => VectorReferences::default(),
             FieldValue::Vector(references) => references,
         })
     }
 
+    #[inline]
+    pub fn get_payload_references(self) -> VectorReferences<'a> {
+        (self.get_payload()).map_or_else(VectorReferences::default, |layout| layout.slots)
+    }
+
+    /// Returns the slots of the vector fields, and then those of the payload.
+    #[inline]
+    pub fn get_vector_references(self) -> impl Iterator<Item = VectorReference> + 'a {
+        (self.get_field_references()).chain(self.get_payload_references())
+    }
+
     /// Returns the slot of this document's vector in the table `table_id`.
     #[inline]
     pub fn find_node_id(self, table_id: TableId) -> Option<NodeId> {
-        self.get_vector_references()
+        self.get_field_references()
             .find_map(|reference| (reference.table_id == table_id).then_some(reference.node_id))
     }
 
@@ -280,6 +360,17 @@ impl<'a> DocumentBuilder<'a> {
         Self { output }
     }
 
+    /// It must precede the fields. `layout` is an encoded [`PayloadLayout`].
+    pub fn push_payload(&mut self, layout: &[u8]) {
+        push_string(self.output, &[]);
+        push_varint(
+            self.output,
+            ((PAYLOAD_TAG.len() + layout.len()) as u64) << 1 | 1,
+        );
+        self.output.extend_from_slice(&PAYLOAD_TAG);
+        self.output.extend_from_slice(layout);
+    }
+
     pub fn push_inline_field(&mut self, name: &[u8], value: &[u8]) {
         push_string(self.output, name);
         push_varint(self.output, (value.len() as u64) << 1);
@@ -289,16 +380,19 @@ impl<'a> DocumentBuilder<'a> {
     /// `references` must not be empty.
     pub fn push_vector_field(&mut self, name: &[u8], references: &[VectorReference]) {
         assert!(!references.is_empty(), "references must not be empty");
-        let payload_bytes: u32 = (references.iter())
-            .map(|reference| 4 + (reference.table_id.0 | 1).ilog2() / 7 + 1)
+        let content_bytes: usize = (references.iter())
+            .map(|reference| 4 + count_varint_bytes(reference.table_id.0 as usize))
             .sum();
         push_string(self.output, name);
-        push_varint(self.output, u64::from(payload_bytes) << 1 | 1);
-        for reference in references {
-            push_varint(self.output, reference.table_id.0.into());
-            self.output
-                .extend_from_slice(&reference.node_id.0.to_le_bytes());
-        }
+        push_varint(self.output, (content_bytes as u64) << 1 | 1);
+        push_references(self.output, references);
+    }
+}
+
+pub(crate) fn push_references(output: &mut Vec<u8>, references: &[VectorReference]) {
+    for reference in references {
+        push_varint(output, reference.table_id.0.into());
+        output.extend_from_slice(&reference.node_id.0.to_le_bytes());
     }
 }
 

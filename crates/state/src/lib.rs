@@ -15,6 +15,7 @@ pub mod index_info;
 pub mod keyspace;
 mod local_graph;
 pub mod overlay;
+pub mod payload;
 pub mod pending;
 pub mod pin;
 pub mod pinned_index;

@@ -7,6 +7,7 @@ use crate::catalog::{Catalog, IndexSet};
 use crate::decoded_document::{DECODED_FIELD_BYTES, DecodedDocument, estimate_decoded_bytes};
 use crate::document::Document;
 use crate::keyspace::{KeyHash, Stripe};
+use crate::payload::{DecodedPayload, PayloadBuffers, PayloadSource, UNUSED_BUFFERS};
 use crate::pending::{NO_PENDING_RECORDS, PendingRecords, spread_hash};
 use crate::store::State;
 use hashbrown::HashTable;
@@ -18,6 +19,8 @@ pub struct Overlay<'a> {
     pub state: &'a State,
     /// Only lookups by key see them, so counts and scans require that there are none.
     pub pending: &'a PendingRecords,
+    /// Set it before a document is decoded.
+    pub payload_buffers: &'a PayloadBuffers,
     pub catalog: Cow<'a, Catalog>,
     /// True after `FLUSHALL`: no stored document exists any more.
     pub is_flushed: bool,
@@ -50,6 +53,7 @@ impl<'a> Overlay<'a> {
         Self {
             state,
             pending: &NO_PENDING_RECORDS,
+            payload_buffers: &UNUSED_BUFFERS,
             catalog: Cow::Borrowed(&state.catalog),
             is_flushed: false,
             entries: Vec::with_capacity(entry_capacity),
@@ -85,15 +89,29 @@ impl<'a> Overlay<'a> {
                 .and_then(|table| self.pending.find_vector(table, reference.node_id))
                 .map(Cow::Borrowed);
         }
+        document.payload = stored.get_payload().map(|layout| DecodedPayload {
+            layout,
+            source: PayloadSource {
+                tables: &self.state.tables,
+                pending: self.pending,
+                buffers: self.payload_buffers,
+            },
+            loaded_bytes: None,
+        });
         document
     }
 
     /// Returns the memory that reading or loading `key` would take for its list of fields.
     pub fn estimate_load_bytes(&self, key: &[u8]) -> usize {
         let hash = KeyHash::compute_hash(key);
+        let may_load = |index: usize| {
+            (self.entries[index].current.as_ref())
+                .is_some_and(|own| own.get_unloaded_payload().is_some())
+        };
         (self.find_stored_document(hash, key))
             .filter(|stored| {
-                !self.catalog.is_deleted(*stored) && self.find_entry_index(hash, key).is_none()
+                !self.catalog.is_deleted(*stored)
+                    && self.find_entry_index(hash, key).is_none_or(may_load)
             })
             .map_or(0, estimate_decoded_bytes)
     }

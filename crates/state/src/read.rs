@@ -31,7 +31,7 @@ pub trait ReadSource {
         &mut self,
         key: &[u8],
         names: Option<&[&[u8]]>,
-        charge_copy: impl FnOnce(usize) -> Result<(), CommandError>,
+        charge_copy: impl FnMut(usize) -> Result<(), CommandError>,
         visit: impl FnOnce(Option<&DecodedDocument>) -> Output,
     ) -> Result<Output, ReadError>;
 
@@ -62,12 +62,18 @@ impl ReadSource for &Overlay<'_> {
         &mut self,
         key: &[u8],
         names: Option<&[&[u8]]>,
-        _charge_copy: impl FnOnce(usize) -> Result<(), CommandError>,
+        _charge_copy: impl FnMut(usize) -> Result<(), CommandError>,
         visit: impl FnOnce(Option<&DecodedDocument>) -> Output,
     ) -> Result<Output, ReadError> {
-        let Some(hash) = self.find_document(key) else {
+        let Some(mut hash) = self.find_document(key) else {
             return Ok(visit(None));
         };
+        if match names {
+            None | Some([]) => hash.get_unloaded_payload().is_some(),
+            Some(names) => hash.needs_payload(names.iter().copied()),
+        } {
+            hash.to_mut().load_payload();
+        }
         let mut fields = match names {
             Some(names) => Vec::from_iter(
                 (hash.number_fields(names.iter().copied()).into_iter())

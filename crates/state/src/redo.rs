@@ -110,7 +110,13 @@ impl State {
 
     fn redo_documents(&mut self, run: &[Entry]) {
         let changes = self.keyspace.find_net_changes(run, true).changes;
-        let mut writer = SliceWriter::new(StateAccess::Exclusive(self), true, &DefaultHoldPolicy);
+        let tables = self.tables.clone();
+        let mut writer = SliceWriter::new(
+            StateAccess::Exclusive(self),
+            &tables,
+            true,
+            &DefaultHoldPolicy,
+        );
         writer.write_slice(&changes, || {});
         let emptied_filters = writer.emptied_filters;
         self.keyspace.remove_empty_filters(&emptied_filters);

@@ -11,6 +11,7 @@ use crate::catalog::IndexSet;
 use crate::keyspace::{DocumentId, FilterId, NetChange};
 use crate::publish_lock::StateAccess;
 use crate::store::State;
+use crate::table::Table;
 use crate::undo_log::{OldDocuments, Version};
 use std::sync::Arc;
 use vecgraft_filter::HoldPolicy;
@@ -108,6 +109,8 @@ impl State {
 
 pub(crate) struct SliceWriter<'a> {
     pub access: StateAccess<'a, State>,
+    /// The tables after the run.
+    tables: &'a [Arc<Table>],
     /// If false, the caller has ended the list of the undo log.
     pub appends_steps: bool,
     is_parallel: bool,
@@ -120,15 +123,16 @@ pub(crate) struct SliceWriter<'a> {
 }
 
 impl<'a> SliceWriter<'a> {
-    /// With shared `access`, the caller must publish the run, which may create no table and create or
-    /// drop no index.
+    /// With shared `access`, the caller must publish the run, which may create or drop no index.
     pub fn new(
         access: StateAccess<'a, State>,
+        tables: &'a [Arc<Table>],
         is_parallel: bool,
         policy: &'a dyn HoldPolicy,
     ) -> Self {
         Self {
             access,
+            tables,
             appends_steps: false,
             is_parallel,
             policy,
@@ -179,7 +183,7 @@ impl<'a> SliceWriter<'a> {
         if changes.is_empty() {
             return other_task();
         }
-        let (is_parallel, policy) = (self.is_parallel, self.policy);
+        let (tables, is_parallel, policy) = (self.tables, self.is_parallel, self.policy);
         let has_readers = matches!(self.access, StateAccess::Shared(_));
         let (mut old_documents, position) = self.access.read_state(|state| {
             (
@@ -197,12 +201,8 @@ impl<'a> SliceWriter<'a> {
         let updates = self.access.write_state(move |state| {
             state.published = state.published.take().or(position);
             let ids;
-            (ids, *slot_rows) = (state.keyspace).write_documents(
-                &state.catalog,
-                &state.tables,
-                changes,
-                is_parallel,
-            );
+            (ids, *slot_rows) =
+                (state.keyspace).write_documents(&state.catalog, tables, changes, is_parallel);
             changed_ids.extend_from_slice(&ids);
             if let Some(old_documents) = step_documents {
                 (old_documents.list_tables()).for_each(|id| state.keep_filter_counts(id));

@@ -12,6 +12,11 @@ pub fn push_varint(output: &mut Vec<u8>, mut value: u64) {
 }
 
 #[inline]
+pub fn count_varint_bytes(value: usize) -> usize {
+    (value | 1).ilog2() as usize / 7 + 1
+}
+
+#[inline]
 pub fn push_string(output: &mut Vec<u8>, string: &[u8]) {
     push_varint(output, string.len() as u64);
     output.extend_from_slice(string);

@@ -73,6 +73,7 @@ impl From<Catalog> for catalog::Catalog {
             lineage: old.lineage,
             expired_times: Default::default(),
             backfilled_ids: Vec::new(),
+            payload_table_ids: Vec::new(),
         }
     }
 }

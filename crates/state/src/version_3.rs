@@ -64,6 +64,7 @@ impl From<Catalog> for catalog::Catalog {
             lineage: prefix.lineage,
             expired_times: old.expired_times,
             backfilled_ids: old.backfilled_ids,
+            payload_table_ids: Vec::new(),
         }
     }
 }

@@ -68,14 +68,18 @@ impl State {
         change: &TableChange,
         inserted_slots: &mut HashSet<(TableId, NodeId)>,
     ) -> bool {
-        let table = self.find_table(change.table_id);
-        let Some(graph) = table.and_then(|table| table.graph.load_full()) else {
+        let Some(table) = self.find_table(change.table_id) else {
             return change.inserts.is_empty();
         };
-        (change.graph_delta.is_empty() || graph.can_merge_delta(change.graph_delta))
+        let graph = table.graph.load_full();
+        let is_free = |node_id| match &graph {
+            Some(graph) => graph.get_state(node_id) == SlotState::Free,
+            None => table.get_label(node_id).is_none(),
+        };
+        (change.graph_delta.is_empty()
+            || (graph.as_ref()).is_none_or(|graph| graph.can_merge_delta(change.graph_delta)))
             && change.inserts.iter().all(|&(node_id, _)| {
-                graph.get_state(node_id) == SlotState::Free
-                    && inserted_slots.insert((change.table_id, node_id))
+                is_free(node_id) && inserted_slots.insert((change.table_id, node_id))
             })
     }
 

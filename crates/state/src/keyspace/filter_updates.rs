@@ -34,7 +34,7 @@ pub(crate) fn list_node_rows(
         let old_document = old_documents.get_document(change_index);
         for (document, is_insertion) in [(old_document, false), (change.get_document(), true)] {
             let Some(document) = document else { continue };
-            (document.get_vector_references()).for_each(|VectorReference { table_id, node_id }| {
+            (document.get_field_references()).for_each(|VectorReference { table_id, node_id }| {
                 rows.push(RowChange {
                     filter_id: FilterId::Node(table_id),
                     row: node_id.0,

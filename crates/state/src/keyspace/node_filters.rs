@@ -23,7 +23,7 @@ pub struct RowLists<Locator>(HashMap<SegmentId, Vec<(u32, Locator)>>);
 impl<Locator: Clone> RowLists<Locator> {
     #[inline]
     pub fn push_document(&mut self, document: Document, locator: Locator) {
-        for VectorReference { table_id, node_id } in document.get_vector_references() {
+        for VectorReference { table_id, node_id } in document.get_field_references() {
             let rows = self.0.entry((table_id, get_segment_index(node_id.0)));
             rows.or_default().push((node_id.0, locator.clone()));
         }

@@ -44,6 +44,12 @@ fn set_free_memory(primary: &mut Primary, free_memory_bytes: u64) {
     });
 }
 
+/// Leaves out the tables that take payload.
+fn count_vector_tables(primary: &Primary) -> usize {
+    let catalog = &primary.store.state.read().catalog;
+    catalog.tables.len() - catalog.payload_table_ids.len()
+}
+
 fn create_primary_with_vectors() -> Primary {
     let mut primary = Primary::new(2);
     primary.write_all([
@@ -179,7 +185,7 @@ fn keep_the_vectors_of_a_dropped_index_on_disk() {
     assert!(primary.store.get_used_bytes() < MIB as u64);
     primary.write_all((1..400).map(|number| delete_key(&format_key(number))));
     primary.finish_background_work();
-    assert!(primary.store.state.read().tables.is_empty());
+    assert_eq!(count_vector_tables(&primary), 0);
     assert_eq!(get_field(&primary.store, "w:0", "v"), Reply::Bulk(vector));
 }
 
@@ -280,10 +286,11 @@ fn add_no_more_than_one_batch_beyond_the_limit_while_terms_accumulate() {
 fn refuse_a_record_whose_copies_exceed_the_free_memory_but_delete_any_key() {
     let mut primary = Primary::new(1);
     let long_key = "k".repeat(8 * MIB);
-    primary.write_all((0..20).map(|number| set_field(&number.to_string(), "f", vec![0; MIB])));
+    let keys = || (0..20).map(|number| format!("{number}{}", "k".repeat(MIB)));
+    primary.write_all(keys().map(|key| set_field(&key, "f", "1")));
     primary.write_one(set_field(&long_key, "f", "1"));
     set_free_memory(&mut primary, 0);
-    let commands = || (0..20).map(|number| expire_key(&number.to_string()));
+    let commands = || keys().map(|key| expire_key(&key));
     let mut results = primary.run_batch(&[commands().map(DataCommand::Write).collect()], &[]);
     assert_error_contains(results[0].replies.remove(0), "OOM the write needs");
     assert_eq!(primary.write_all(commands()), vec![Reply::Integer(1); 20]);
@@ -319,7 +326,7 @@ fn rewrite_few_documents_while_the_disk_has_nothing_to_spare() {
     assert!(records.map(|(_, record)| record.len()).sum::<usize>() < 5 * MIB);
     primary.planner.set_node_limits(NodeLimits::default());
     primary.finish_background_work();
-    assert_eq!(primary.store.state.read().tables.len(), 1);
+    assert_eq!(count_vector_tables(&primary), 1);
 }
 
 #[test]
@@ -421,6 +428,6 @@ fn evacuate_the_vector_of_a_wide_hash_only_if_its_fields_fit_the_process() {
     for (free_memory_bytes, table_count) in [(0, 2), (u64::MAX, 1)] {
         set_free_memory(&mut primary, free_memory_bytes);
         primary.finish_background_work();
-        assert_eq!(primary.store.state.read().tables.len(), table_count);
+        assert_eq!(count_vector_tables(&primary), table_count);
     }
 }

@@ -10,6 +10,7 @@ mod index_lifecycle;
 mod limits;
 mod lookahead;
 mod memory_limits;
+mod payload;
 mod pinned_reads;
 mod planning_ahead;
 mod random_history;

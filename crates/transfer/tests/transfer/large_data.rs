@@ -12,13 +12,11 @@ use vecgraft_store::{
 
 const MIB: usize = 1 << 20;
 
+/// The field is indexed, so it stays in its document.
 fn write_value(source: &mut Source, key: &str, byte_count: usize) {
     let command = WriteCommand::HashSet {
         key: key.to_owned().into(),
-        fields: vec![(
-            "body".into(),
-            vec![(byte_count % 251) as u8; byte_count].into(),
-        )],
+        fields: vec![("number".into(), vec![b'0'; byte_count].into())],
         replies_ok: false,
     };
     source.commit_batch(vec![command], &[]);
