@@ -163,6 +163,7 @@ impl Prober<'_> {
             }),
             projection: Projection::KeysOnly,
             timeout: None,
+            scoring: Default::default(),
             sort_order: None,
             offset: 0,
             limit: 0,

@@ -33,7 +33,7 @@ impl CompiledFilter {
         reader: &mut impl IndexReader,
         segment_index: usize,
     ) -> RoaringBitmap {
-        (Evaluator::new(reader, segment_index).select_rows(&self.root)).into_bitmap()
+        select_rows(reader, &self.root, segment_index)
     }
 
     /// Appends `convert_row(row)` for each match in one segment, in ascending order of the rows.
@@ -71,6 +71,14 @@ impl CompiledFilter {
         };
         rows.into_bitmap()
     }
+}
+
+pub(crate) fn select_rows(
+    reader: &mut impl IndexReader,
+    predicate: &Predicate,
+    segment_index: usize,
+) -> RoaringBitmap {
+    (Evaluator::new(reader, segment_index).select_rows(predicate)).into_bitmap()
 }
 
 struct Evaluator<'a, Reader> {
@@ -140,14 +148,8 @@ impl<'a, Reader: IndexReader> Evaluator<'a, Reader> {
         let mut union = RowUnion::default();
         for terms in terms.chunks(TERM_GROUP_SIZE) {
             self.read_segment(|segment| {
-                (segment.read_terms(field_index)).visit_postings(
-                    terms,
-                    |postings| match postings {
-                        Postings::Single(row) => union.add_list(&[*row]),
-                        Postings::List(rows) => union.add_list(rows),
-                        Postings::Bitmap(rows) => union.add_bitmap(rows),
-                    },
-                );
+                (segment.read_terms(field_index))
+                    .visit_postings(terms, |postings| union.add_postings(postings));
             });
         }
         union.finish_rows()

@@ -9,6 +9,7 @@ use crate::posting_table::{Insertion, PostingTable, Removal};
 use crate::postings::Postings;
 use crate::segment::SEGMENT_ROW_COUNT;
 use crate::term_batch::move_repeats;
+use crate::term_index::Term;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use std::sync::atomic::AtomicU16;
@@ -65,6 +66,15 @@ impl Repeats {
         }
     }
 
+    /// `level` must be from 1 to `LEVEL_COUNT - 1`. Each level's rows are a subset of those below.
+    pub fn find_level(&self, term: &Term, level: usize) -> Option<&Postings> {
+        self.levels.get(level - 1)?.find_postings(term)
+    }
+
+    pub fn count_excess_occurrences(&self, term: &Term, row: u32) -> u32 {
+        (self.excess_counts.get(&(term.hash, row))).map_or(0, |&count| count)
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         let level_bytes = self.levels.iter().map(PostingTable::get_memory_bytes);
         size_of_val(&self.levels[..])
@@ -107,6 +117,15 @@ impl Lengths {
     #[inline]
     pub fn prefetch_length(&self, row: u32) {
         self.column.prefetch_value(row % SEGMENT_ROW_COUNT);
+    }
+
+    pub fn get_total_length(&self) -> u64 {
+        self.total_length
+    }
+
+    /// Returns the rows of each length from 1 on. Later lengths up to `MAX_LISTED_LENGTH` have none.
+    pub fn get_rows_by_length(&self) -> &[Postings] {
+        &self.rows_by_length
     }
 
     #[inline]

@@ -29,6 +29,7 @@ mod reader;
 mod row_cache;
 mod row_check;
 mod rows;
+mod scoring;
 mod segment;
 mod simplify;
 mod sketch;
@@ -55,6 +56,7 @@ pub use predicate::{CompiledFilter, RangeClause, find_field_index};
 pub use reader::IndexReader;
 pub use row_cache::RowCache;
 pub use rows::append_bitmap;
+pub use scoring::{CandidatePlan, Scorer, SegmentLists};
 pub use segment::{
     DocumentFields, SEGMENT_ROW_COUNT, Segment, VectorOnlyDocument, get_segment_index,
     get_segment_rows, visit_terms,

@@ -13,6 +13,9 @@ const MIN_BITMAP_LENGTH: u64 = 64;
 /// Approximate heap bytes of a bitmap with four containers, without its values.
 const BITMAP_OVERHEAD_BYTES: usize = 256;
 
+/// A list that is this many times as long as another is searched, and not merged with it.
+const MAX_MERGE_RATIO: usize = 8;
+
 /// Most terms are rare, and unique ones, such as ids, need no allocation.
 pub(crate) enum Postings {
     Single(u32),
@@ -51,6 +54,28 @@ impl Postings {
         match self {
             Self::Single(row) => rows.binary_search(row).is_ok().into(),
             _ => rows.iter().filter(|&&row| self.contains_row(row)).count(),
+        }
+    }
+
+    /// Replaces `indexes` by those of the ascending `rows` that have the term, in order.
+    pub fn find_common_rows(&self, rows: &[u32], indexes: &mut Vec<u32>) {
+        indexes.clear();
+        let (Some(&first_row), Some(&last_row)) = (rows.first(), rows.last()) else {
+            return;
+        };
+        match self {
+            Self::Single(row) => intersect_lists(rows, std::slice::from_ref(row), indexes),
+            Self::List(own_rows) => intersect_lists(rows, own_rows, indexes),
+            Self::Bitmap(own_rows) => {
+                let own_count = own_rows.range_cardinality(first_row..=last_row) as usize;
+                if own_count > MAX_MERGE_RATIO * rows.len() {
+                    let is_common = |&index: &u32| own_rows.contains(rows[index as usize]);
+                    return indexes.extend((0..rows.len() as u32).filter(is_common));
+                }
+                let mut listed_rows = vec![0; own_count];
+                _ = own_rows.range(first_row..).next_many(&mut listed_rows);
+                intersect_lists(rows, &listed_rows, indexes);
+            }
         }
     }
 
@@ -153,6 +178,27 @@ impl Postings {
             Self::Bitmap(rows) => BITMAP_OVERHEAD_BYTES + rows.serialized_size(),
         }
     }
+}
+
+/// Appends the index in `rows` of each row that `others` has too. Both lists ascend.
+fn intersect_lists(rows: &[u32], others: &[u32], indexes: &mut Vec<u32>) {
+    if rows.len() > MAX_MERGE_RATIO * others.len() {
+        let found_indexes = others.iter().filter_map(|row| rows.binary_search(row).ok());
+        return indexes.extend(found_indexes.map(|index| index as u32));
+    }
+    if others.len() > MAX_MERGE_RATIO * rows.len() {
+        let is_common = |&index: &u32| others.binary_search(&rows[index as usize]).is_ok();
+        return indexes.extend((0..rows.len() as u32).filter(is_common));
+    }
+    indexes.resize(rows.len(), 0);
+    let (mut index, mut other_index, mut common_count) = (0, 0, 0);
+    while let (Some(row), Some(other)) = (rows.get(index), others.get(other_index)) {
+        indexes[common_count] = index as u32;
+        common_count += usize::from(row == other);
+        index += usize::from(row <= other);
+        other_index += usize::from(other <= row);
+    }
+    indexes.truncate(common_count);
 }
 
 fn create_bitmap(rows: &[u32]) -> RoaringBitmap {

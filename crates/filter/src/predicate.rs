@@ -7,10 +7,11 @@ use crate::field_types::ValueCheck;
 use crate::geo::Circle;
 use crate::key_ranges::KeyRanges;
 use crate::numeric_index::{ABSENT_KEY, ALL_KEYS, encode_key_range};
+use crate::scoring::ScoredTerms;
 use crate::segment::convert_expiry;
 use crate::term_index::Term;
 use crate::term_set::TermSet;
-use crate::text_terms::is_punctuation_term;
+use crate::text_terms::{is_conjunction, is_punctuation_term};
 use crate::tokenizer::normalize_tag;
 use crate::word_order::MAX_WORD_COUNT;
 use bytes::Bytes;
@@ -78,6 +79,11 @@ impl Predicate {
         matches!(self, Self::Phrase { .. }) || self.get_operands().iter().any(Self::has_phrase)
     }
 
+    pub(crate) fn has_vector_range(&self) -> bool {
+        matches!(self, Self::VectorRange { .. })
+            || self.get_operands().iter().any(Self::has_vector_range)
+    }
+
     /// Returns the number of terms and ranges that a selection looks up in each segment.
     pub(crate) fn count_lookups(&self) -> usize {
         match self {
@@ -126,6 +132,9 @@ pub struct CompiledFilter {
     /// Whether `root` is false for every row that is not a member.
     pub(crate) implies_membership: bool,
     ranges: Vec<RangeClause>,
+    pub(crate) scored_terms: Option<Box<ScoredTerms>>,
+    /// What `exclude_expired` has excluded.
+    pub(crate) expiry_condition: Option<Box<Predicate>>,
 }
 
 impl CompiledFilter {
@@ -134,7 +143,7 @@ impl CompiledFilter {
         filter: &Filter,
         definition: &IndexDefinition,
     ) -> Result<Self, CommandError> {
-        Self::compile_expanded(filter, definition, &mut Expansions::default())
+        Self::compile_expanded(filter, definition, &mut Expansions::default(), false)
     }
 
     /// Records the stems and affixes of `filter` in `expansions`, and uses the terms that those have.
@@ -142,11 +151,13 @@ impl CompiledFilter {
         filter: &Filter,
         definition: &IndexDefinition,
         expansions: &mut Expansions,
+        is_scored: bool,
     ) -> Result<Self, CommandError> {
         let mut compiler = Compiler {
             definition,
             expansions,
             stop_words: None,
+            scored_terms: is_scored.then(Box::default),
             ranges: Vec::new(),
         };
         let root =
@@ -155,17 +166,19 @@ impl CompiledFilter {
             implies_membership: root.implies_membership(),
             root,
             ranges: compiler.ranges,
+            scored_terms: compiler.scored_terms,
+            expiry_condition: None,
         })
     }
 
     /// Bounds the memory that `compile_filter` needs for text terms. Only they can take many times
     /// their size in the request: each word is stored apart, once for each field that it searches.
-    pub fn estimate_bytes(filter: &Filter, definition: &IndexDefinition) -> usize {
+    pub fn estimate_bytes(filter: &Filter, definition: &IndexDefinition, is_scored: bool) -> usize {
         /// A `Term` in a growing list, and its copy in the tokenizer.
         const WORD_BYTES: usize = 3 * size_of::<Term>();
         /// A word's stem, and the entry of its expansion.
         const STEM_BYTES: usize = 2 * WORD_BYTES;
-        let estimate = |operand| Self::estimate_bytes(operand, definition);
+        let estimate = |operand| Self::estimate_bytes(operand, definition, is_scored);
         match filter {
             Filter::Text {
                 attributes, phrase, ..
@@ -173,8 +186,11 @@ impl CompiledFilter {
                 let text_fields = (definition.fields.iter()).filter(|f| f.kind == FieldKind::Text);
                 let field_count = match attributes.len() {
                     0 => text_fields.count(),
+                    count if is_scored => count + text_fields.count(),
                     count => count,
                 };
+                // A score has a source and a term for each word.
+                let field_count = field_count * (1 + usize::from(is_scored));
                 let may_end_word =
                     |byte: &&u8| !byte.is_ascii_alphanumeric() && !(0x80..0xc0).contains(*byte);
                 let word_count = 1 + 2 * phrase.iter().filter(may_end_word).count();
@@ -184,6 +200,12 @@ impl CompiledFilter {
                     * (2 * (predicate_count * size_of::<Predicate>() + phrase.len())
                         + word_count * WORD_BYTES
                         + STEM_BYTES)
+            }
+            Filter::Or(_) | Filter::Optional(_) if is_scored => {
+                let operands = filter.get_operands().iter();
+                let guards = operands.clone().filter(|own| is_conjunction(own));
+                operands.map(estimate).sum::<usize>()
+                    + (guards.map(|own| estimate_copy_bytes(own, definition))).sum::<usize>()
             }
             _ => filter.get_operands().iter().map(estimate).sum(),
         }
@@ -197,7 +219,9 @@ impl CompiledFilter {
     ) {
         let field_index = definition.fields.len();
         let keys = encode_expired_keys(ranges).collect();
-        let exclusion = Predicate::negate_operand(Predicate::Numeric { field_index, keys });
+        let condition = Predicate::Numeric { field_index, keys };
+        self.expiry_condition = Some(Box::new(condition.clone()));
+        let exclusion = Predicate::negate_operand(condition);
         let root = std::mem::replace(&mut self.root, Predicate::And(Vec::new()));
         self.root = Predicate::intersect_operands([root, exclusion]);
     }
@@ -239,6 +263,17 @@ impl CompiledFilter {
     }
 }
 
+/// Bounds the memory of a copy of the predicate of `filter`, without the terms of its expansions.
+fn estimate_copy_bytes(filter: &Filter, definition: &IndexDefinition) -> usize {
+    let estimate = |operand| estimate_copy_bytes(operand, definition);
+    size_of::<Predicate>()
+        + match filter {
+            Filter::Text { .. } => CompiledFilter::estimate_bytes(filter, definition, false) / 2,
+            Filter::Tag { tags, .. } => tags.iter().map(|tag| size_of::<Term>() + tag.len()).sum(),
+            _ => filter.get_operands().iter().map(estimate).sum(),
+        }
+}
+
 pub(crate) fn encode_expired_keys(
     ranges: impl Iterator<Item = RangeInclusive<u64>>,
 ) -> impl Iterator<Item = RangeInclusive<u64>> {
@@ -270,6 +305,8 @@ pub(crate) struct Compiler<'a> {
     pub expansions: &'a mut Expansions,
     /// Set on first use.
     pub stop_words: Option<Cow<'static, StopWords>>,
+    /// `None` without scores, and inside a negation.
+    pub scored_terms: Option<Box<ScoredTerms>>,
     ranges: Vec<RangeClause>,
 }
 
@@ -291,32 +328,49 @@ impl Compiler<'_> {
             return Ok(Some(Predicate::Or(Vec::new())));
         }
         Ok(Some(match filter {
-            Filter::All => Predicate::And(Vec::new()),
+            Filter::All => {
+                (self.scored_terms.iter_mut()).for_each(|own| own.push_term(own.sources.len()));
+                Predicate::And(Vec::new())
+            }
             Filter::And(operands) | Filter::Or(operands) => {
-                let is_conjunction = matches!(filter, Filter::And(_));
+                let is_and = matches!(filter, Filter::And(_));
                 // The dash of `jeans — blue` is no condition.
-                let drops_punctuation = is_conjunction && !operands.iter().all(is_punctuation_term);
+                let drops_punctuation = is_and && !operands.iter().all(is_punctuation_term);
                 let mut predicates = Vec::with_capacity(operands.len());
                 for operand in operands {
-                    let predicate = self.compile_predicate(operand, is_negated)?;
+                    let predicate = match is_and {
+                        true => self.compile_predicate(operand, is_negated)?,
+                        false => self.compile_alternative(operand, is_negated)?,
+                    };
                     let is_dropped = drops_punctuation && is_punctuation_term(operand);
                     predicates.extend(predicate.filter(|_| !is_dropped));
                 }
-                match is_conjunction {
+                match is_and {
                     _ if predicates.is_empty() && !operands.is_empty() => return Ok(None),
                     true => Predicate::intersect_operands(predicates),
                     false => Predicate::unite_operands(predicates),
                 }
             }
             Filter::Not(operand) => {
+                let scored_terms = self.scored_terms.take();
                 let predicate = self.compile_predicate(operand, !is_negated)?;
+                self.scored_terms = scored_terms;
                 return Ok(predicate.map(Predicate::negate_operand));
             }
             Filter::Optional(operand) => {
-                self.compile_predicate(operand, is_negated)?;
+                self.compile_alternative(operand, is_negated)?;
                 Predicate::And(Vec::new())
             }
-            Filter::Weighted(operand, _) => return self.compile_predicate(operand, is_negated),
+            Filter::Weighted(operand, weight) => {
+                let first_index = self.count_scored_terms();
+                let predicate = self.compile_predicate(operand, is_negated);
+                (self
+                    .scored_terms
+                    .iter_mut()
+                    .flat_map(|own| &mut own.terms[first_index..]))
+                .for_each(|term| term.weight *= weight);
+                return predicate;
+            }
             Filter::Tag { attribute, tags } => {
                 let (field_index, is_case_sensitive) = self.find_tag_field(attribute)?;
                 let create_term = |tag: &Bytes| Term::new(&normalize_tag(tag, is_case_sensitive));
@@ -404,6 +458,26 @@ impl Compiler<'_> {
         let check = ValueCheck::IsEmpty;
         (self.definition.fields[field_index].options.indexes_empty)
             .then(|| Predicate::And(vec![has_field, Predicate::Value { field_index, check }]))
+    }
+
+    fn count_scored_terms(&self) -> usize {
+        (self.scored_terms.as_ref()).map_or(0, |own| own.terms.len())
+    }
+
+    /// Compiles an operand that a match of the whole filter need not match.
+    fn compile_alternative(
+        &mut self,
+        filter: &Filter,
+        is_negated: bool,
+    ) -> Result<Option<Predicate>, CommandError> {
+        let first_index = self.count_scored_terms();
+        let predicate = self.compile_predicate(filter, is_negated)?;
+        if let (Some(scored_terms), Some(predicate)) = (&mut self.scored_terms, &predicate)
+            && is_conjunction(filter)
+        {
+            scored_terms.guard_terms(first_index, predicate)?;
+        }
+        Ok(predicate)
     }
 
     /// Returns the index of a TAG field, and whether it is case-sensitive.

@@ -1,5 +1,6 @@
 //! Sets of the rows of one segment, as an evaluation builds them.
 
+use crate::postings::Postings;
 use crate::segment::SEGMENT_ROW_COUNT;
 use roaring::RoaringBitmap;
 
@@ -130,6 +131,14 @@ pub(crate) struct RowUnion {
 }
 
 impl RowUnion {
+    pub fn add_postings(&mut self, postings: &Postings) {
+        match postings {
+            Postings::Single(row) => self.add_list(&[*row]),
+            Postings::List(rows) => self.add_list(rows),
+            Postings::Bitmap(rows) => self.add_bitmap(rows),
+        }
+    }
+
     pub fn add_list(&mut self, rows: &[u32]) {
         self.list.extend_from_slice(rows);
         self.limit_list();
@@ -150,6 +159,7 @@ impl RowUnion {
         }
     }
 
+    /// A list in the result ascends.
     pub fn finish_rows(mut self) -> Rows {
         let rows = &mut self.list;
         if rows.len() <= MAX_SORTED_LENGTH {

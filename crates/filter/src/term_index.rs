@@ -111,6 +111,14 @@ impl TermIndex {
         self.table.find_postings(term)
     }
 
+    /// Returns the rows that have `term` more than `level` times.
+    pub fn find_level(&self, term: &Term, level: usize) -> Option<&Postings> {
+        match level {
+            0 => self.find_postings(term),
+            _ => self.repeats.find_level(term, level),
+        }
+    }
+
     /// Lists the words that may be inflections of the stem with `stem_hash`.
     pub fn list_inflections(&self, stem_hash: u64) -> impl Iterator<Item = &TermEntry> {
         (self.vocabulary.list_inflection_hashes(stem_hash))

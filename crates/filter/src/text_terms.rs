@@ -3,12 +3,15 @@
 use crate::analyzer::{StopWords, compute_stem, find_stem_language};
 use crate::expansion::Pattern;
 use crate::predicate::{Compiler, Predicate};
+use crate::scoring::Source;
 use crate::term_index::Term;
 use crate::tokenizer::split_words;
 use crate::word_order::MAX_WORD_COUNT;
 use bytes::Bytes;
 use smallvec::SmallVec;
-use vecgraft_model::{Affix, CommandError, FieldKind, Filter, TextForm, WordOptions};
+use vecgraft_model::{
+    Affix, CommandError, FieldKind, Filter, IndexDefinition, TextForm, WordOptions,
+};
 
 type FieldIndexes = SmallVec<[usize; 4]>;
 
@@ -60,9 +63,17 @@ impl Compiler<'_> {
                 };
                 Predicate::intersect_operands(words.iter().enumerate().map(compile_word))
             }
-            _ => Predicate::unite_operands(
-                (field_indexes.iter()).map(|&field_index| compile_phrase(field_index, &words)),
-            ),
+            _ => {
+                let is_scored = self.scored_terms.is_some();
+                for word in words.iter().take_while(|_| is_scored) {
+                    if words.len() == 1 || !self.get_stop_words().contains_word(&word.bytes) {
+                        self.add_form(&field_indexes, &WordForm::Written(word.clone()), |_, _| {});
+                    }
+                }
+                Predicate::unite_operands(
+                    (field_indexes.iter()).map(|&field_index| compile_phrase(field_index, &words)),
+                )
+            }
         }))
     }
 
@@ -70,17 +81,17 @@ impl Compiler<'_> {
         (self.stop_words).get_or_insert_with(|| StopWords::from_options(&self.definition.options))
     }
 
+    /// The result ascends.
     fn find_text_fields(&self, attributes: &[Bytes]) -> Result<FieldIndexes, CommandError> {
-        let fields = &self.definition.fields;
-        let mut field_indexes: FieldIndexes = match attributes {
-            [] => (0..fields.len())
-                .filter(|&index| fields[index].kind == FieldKind::Text)
-                .collect(),
-            _ => (attributes.iter())
-                .map(|attribute| self.find_typed_field(attribute, "TEXT"))
-                .collect::<Result<_, _>>()?,
-        };
-        field_indexes.retain(|index| fields[*index].is_searchable());
+        if attributes.is_empty() {
+            return Ok(list_text_fields(self.definition).collect());
+        }
+        let mut field_indexes = (attributes.iter())
+            .map(|attribute| self.find_typed_field(attribute, "TEXT"))
+            .collect::<Result<FieldIndexes, _>>()?;
+        field_indexes.sort_unstable();
+        field_indexes.dedup();
+        field_indexes.retain(|index| self.definition.fields[*index].is_searchable());
         Ok(field_indexes)
     }
 
@@ -96,25 +107,79 @@ impl Compiler<'_> {
         forms
     }
 
-    fn append_terms(&mut self, field_index: usize, form: &WordForm, terms: &mut Vec<Term>) {
+    fn list_terms(&mut self, field_index: usize, form: &WordForm) -> SmallVec<[Term; 1]> {
         let field = &self.definition.fields[field_index];
         match form {
             WordForm::Stem(_) | WordForm::Expanded(Pattern::Inflections(_))
-                if find_stem_language(&self.definition.options, field).is_none() => {}
-            WordForm::Written(term) | WordForm::Stem(term) => terms.push(term.clone()),
+                if find_stem_language(&self.definition.options, field).is_none() =>
+            {
+                SmallVec::new()
+            }
+            WordForm::Written(term) | WordForm::Stem(term) => [term.clone()].into(),
             WordForm::Expanded(pattern) => {
-                terms.extend(self.expansions.list_terms(field_index, pattern.clone()));
+                (self.expansions.list_terms(field_index, pattern.clone())).collect()
             }
         }
     }
 
+    /// Adds `form` to the score, and calls `visit` with its terms in each of `field_indexes`.
+    fn add_form(
+        &mut self,
+        field_indexes: &[usize],
+        form: &WordForm,
+        mut visit: impl FnMut(usize, SmallVec<[Term; 1]>),
+    ) {
+        let first_index = self.scored_terms.as_ref().map(|own| own.sources.len());
+        let Some(first_index) = first_index else {
+            return (field_indexes.iter()).for_each(|&own| visit(own, self.list_terms(own, form)));
+        };
+        for field_index in list_text_fields(self.definition) {
+            let terms = self.list_terms(field_index, form);
+            let is_searched = field_indexes.binary_search(&field_index).is_ok();
+            if let Some(scored_terms) = &mut self.scored_terms {
+                let term_index = scored_terms.terms.len();
+                (scored_terms.sources).extend(terms.iter().map(|word| Source {
+                    word: word.clone(),
+                    field_index,
+                    term_index,
+                    is_searched,
+                }));
+            }
+            if is_searched {
+                visit(field_index, terms);
+            }
+        }
+        (self.scored_terms.iter_mut())
+            .filter(|own| own.sources.len() > first_index)
+            .for_each(|own| own.push_term(first_index));
+    }
+
     fn compile_word(&mut self, field_indexes: &[usize], forms: &[WordForm]) -> Predicate {
-        Predicate::unite_operands(field_indexes.iter().map(|&field_index| {
-            let mut terms = Vec::new();
-            (forms.iter()).for_each(|form| self.append_terms(field_index, form, &mut terms));
-            let terms = terms.into_iter().collect();
-            Predicate::Terms { field_index, terms }
-        }))
+        let mut alternatives = SmallVec::<[_; 3]>::new();
+        for form in forms {
+            self.add_form(field_indexes, form, |field_index, terms| {
+                let terms = terms.into_iter().collect();
+                alternatives.push(Predicate::Terms { field_index, terms });
+            });
+        }
+        Predicate::unite_operands(alternatives)
+    }
+}
+
+/// Lists the TEXT fields that words can match.
+pub(crate) fn list_text_fields(definition: &IndexDefinition) -> impl Iterator<Item = usize> {
+    let fields = &definition.fields;
+    (0..fields.len())
+        .filter(|&own| fields[own].kind == FieldKind::Text && fields[own].is_searchable())
+}
+
+/// Returns whether a document can have some words of `filter` without matching it.
+pub(crate) fn is_conjunction(filter: &Filter) -> bool {
+    match filter {
+        Filter::And(_) => true,
+        Filter::Text { phrase, .. } => split_words(phrase).nth(1).is_some(),
+        Filter::Weighted(operand, _) => is_conjunction(operand),
+        _ => false,
     }
 }
 

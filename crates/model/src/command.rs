@@ -1,6 +1,6 @@
 //! Commands that read or change the keyspace and its indexes.
 
-use crate::{AggregateRequest, IndexDefinition, Position, SearchRequest};
+use crate::{AggregateRequest, HybridRequest, IndexDefinition, Position, SearchRequest};
 use bytes::Bytes;
 
 /// Executed by any serving node, at one position.
@@ -62,6 +62,7 @@ pub enum ReadCommand {
     Aggregate(Box<AggregateRequest>),
     /// `FT.PROFILE` of a search, or of an aggregation without a cursor.
     Profile(Box<ReadCommand>),
+    Hybrid(Box<HybridRequest>),
     TagValues {
         index_name: Bytes,
         attribute: Bytes,
@@ -81,6 +82,7 @@ impl ReadCommand {
             Self::Search(request) => Some(request),
             Self::Aggregate(request) => Some(&request.search),
             Self::Profile(command) => command.get_search(),
+            Self::Hybrid(request) => Some(&request.vector_search),
             _ => None,
         }
     }

@@ -1,6 +1,6 @@
 //! A parsed `FT.SEARCH` request, with all parameters substituted, and its result.
 
-use crate::{Affix, Position, TextForm};
+use crate::{Affix, Position, Scoring, TextForm};
 use bytes::Bytes;
 use std::ops::{Bound, Range};
 use std::time::Duration;
@@ -128,6 +128,15 @@ impl Filter {
         }
     }
 
+    /// Returns whether a text term outside a negation can add to a score.
+    pub fn has_scored_text(&self) -> bool {
+        match self {
+            Self::Text { .. } => true,
+            Self::Not(_) => false,
+            _ => self.get_operands().iter().any(Self::has_scored_text),
+        }
+    }
+
     pub fn has_vector_range(&self) -> bool {
         matches!(self, Self::VectorRange { .. })
             || self.get_operands().iter().any(Self::has_vector_range)
@@ -196,6 +205,7 @@ pub struct SearchRequest {
     pub limit: usize,
     /// The `TIMEOUT` option. Zero sets no limit.
     pub timeout: Option<Duration>,
+    pub scoring: Scoring,
 }
 
 impl Default for SearchRequest {
@@ -209,6 +219,7 @@ impl Default for SearchRequest {
             sort_order: None,
             offset: 0,
             limit: 10,
+            scoring: Scoring::default(),
         }
     }
 }
@@ -233,6 +244,8 @@ pub struct SearchResponse {
     pub total_count: u64,
     /// False for `Projection::KeysOnly`.
     pub has_fields: bool,
+    /// With `WITHSCORES`, one for each hit.
+    pub scores: Option<Vec<f64>>,
     buffer: Vec<u8>,
     /// End offset in `buffer` of each string: a hit's key, then its field names and values.
     string_ends: Vec<usize>,
@@ -280,6 +293,7 @@ impl SearchResponse {
     /// Includes the offsets, twice because their lists grow by doubling.
     pub fn get_memory_bytes(&self) -> usize {
         self.buffer.len()
+            + self.scores.as_deref().map_or(0, size_of_val)
             + 2 * size_of::<usize>() * (self.string_ends.len() + self.hit_starts.len())
     }
 
@@ -292,9 +306,12 @@ impl SearchResponse {
         const HIT_FRAME_BYTES: usize = 22;
         /// The header of a hit's fields, and `__position` without its value.
         const FIELDS_FRAME_BYTES: usize = 54;
+        /// The longest double, with its label and frame.
+        const SCORE_BYTES: usize = 40;
         let position_bytes = self.position.0.max(1).ilog10() as usize + 1;
-        let hit_bytes =
-            HIT_FRAME_BYTES + usize::from(self.has_fields) * (FIELDS_FRAME_BYTES + position_bytes);
+        let hit_bytes = HIT_FRAME_BYTES
+            + usize::from(self.scores.is_some()) * SCORE_BYTES
+            + usize::from(self.has_fields) * (FIELDS_FRAME_BYTES + position_bytes);
         let string_count = self.get_string_count();
         REPLY_FRAME_BYTES
             + self.buffer.len()

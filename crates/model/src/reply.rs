@@ -1,6 +1,8 @@
 //! Command results, independent of the RESP version.
 
-use crate::{AggregateResponse, CommandError, IndexDefinition, Position, SearchResponse};
+use crate::{
+    AggregateResponse, CommandError, HybridResponse, IndexDefinition, Position, SearchResponse,
+};
 use bytes::Bytes;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -16,6 +18,7 @@ pub enum Reply {
     Aggregate(Box<AggregateResponse>),
     /// A result, and how it was computed.
     Profile(Box<[Reply; 2]>),
+    Hybrid(Box<HybridResponse>),
     IndexInfo(Box<IndexInfo>),
     /// A reply that another node has encoded in the connection's RESP version. It is never an error.
     Encoded(Bytes),
@@ -37,6 +40,7 @@ impl Reply {
                 Self::Search(response) => response
                     .get_memory_bytes()
                     .max(response.get_max_encoded_bytes()),
+                Self::Hybrid(response) => response.rows.get_max_encoded_bytes(),
                 Self::Aggregate(response) => response.get_max_encoded_bytes(),
                 Self::Profile(replies) => replies.iter().map(Self::count_bytes).sum(),
                 Self::IndexInfo(info) => info.count_bytes(),

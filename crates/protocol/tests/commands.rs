@@ -209,7 +209,10 @@ fn name_the_cause_of_each_error() {
             "FT.CREATE i SCHEMA v VECTOR HNSW 2 TARGET_RECALL nan",
             "invalid TARGET_RECALL 'nan'",
         ),
-        ("FT.SEARCH i * WITHSCORES", "WITHSCORES is not supported"),
+        (
+            "FT.SEARCH i * WITHSORTKEYS",
+            "WITHSORTKEYS is not supported",
+        ),
         ("FT.SEARCH i * LIMIT 999999 2", "invalid LIMIT count '2'"),
         ("FT.SEARCH i * PARAMS 1 p", "missing PARAMS value"),
         ("FT.SEARCH i * PARAMS 4 p 1 p 2", "duplicate parameter 'p'"),

@@ -24,11 +24,15 @@ pub(crate) struct RowChanges {
 
 impl RowChanges {
     pub fn new(plan: &SearchPlan) -> Self {
+        Self::with_layout(plan, plan.layout)
+    }
+
+    pub fn with_layout(plan: &SearchPlan, layout: RowLayout) -> Self {
         Self {
-            layout: plan.layout,
+            layout,
             index_id: plan.index_id,
             keeps_expired: plan.excludes_expired,
-            rows: plan.layout.create_sets(),
+            rows: layout.create_sets(),
             old_documents: HashMap::new(),
             step_count: 0,
         }
@@ -69,6 +73,11 @@ impl RowChanges {
         address: RowAddress,
     ) -> Option<Document<'u>> {
         undo.get_old_document(*self.old_documents.get(&address)?)
+    }
+
+    /// Lists the changed rows that had a member at the position, in no particular order.
+    pub fn list_old_rows(&self) -> impl Iterator<Item = RowAddress> {
+        self.old_documents.keys().copied()
     }
 
     /// Lists the members that the changed rows had at the position, in no particular order.

@@ -20,9 +20,13 @@ pub(crate) fn fill_expansions(
     definition: &IndexDefinition,
     expansions: &mut Expansions,
 ) -> Result<(), ReadError> {
-    let (mut changes, mut charge) = (RowChanges::new(plan), ReplyCharge::default());
+    let layout = plan.text_layout;
+    let (mut changes, mut charge) = (
+        RowChanges::with_layout(plan, layout),
+        ReplyCharge::default(),
+    );
     let mut add_segments = || -> Result<(), Interruption> {
-        let mut partitions = Partitions::open_readers(store, plan, &[])?;
+        let mut partitions = Partitions::open_text_readers(store, plan)?;
         for segment_id in partitions.list_segments() {
             let reader = partitions.get_reader(segment_id.partition_index)?;
             changes.read_partition(undo, catalog, segment_id.partition_index, |changes| {

@@ -24,6 +24,7 @@ mod pinned_read;
 mod plan;
 mod projection;
 mod range;
+mod ranking;
 mod resolve;
 mod selection;
 mod shortlist;
@@ -39,6 +40,7 @@ pub use work_totals::{WorkTotal, list_work_totals};
 use plan::{SearchPlan, VectorClause};
 use range::RangeMatches;
 use resolve::Proposal;
+use selection::Selection;
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_distance::ExactQuery;
@@ -98,6 +100,15 @@ struct Hit {
     distance: f32,
 }
 
+impl Hit {
+    fn from_document_id(document_id: DocumentId) -> Self {
+        Self {
+            document_id,
+            distance: 0.0,
+        }
+    }
+}
+
 /// Why an attempt ended without an answer.
 enum Interruption {
     /// Concurrent writes left too few of the proposed hits.
@@ -136,6 +147,11 @@ impl Attempt {
 
 /// Turns the matches of a search into its answer: their count and top hits, or their groups.
 trait Collector {
+    /// If false, a search without KNN lists and counts nothing, and proposes an empty selection.
+    fn needs_matches(&self) -> bool {
+        true
+    }
+
     /// `proposal` is exact at the pinned position. After a restart the collector must be as it was.
     fn collect_matches(
         &mut self,
@@ -242,6 +258,10 @@ impl<'a> Search<'a> {
         self.compute_ranges(layout)?;
         let mut proposal = match &self.request.knn {
             Some(knn) => self.propose_nearest(knn)?,
+            None if !collector.needs_matches() => {
+                let selection = Selection::create_empty(self.plan);
+                return collector.collect_matches(self, Proposal::Selection(Box::new(selection)));
+            }
             None => self.propose_selection()?,
         };
         self.resolve_proposal(layout, &mut proposal)?;

@@ -1,6 +1,7 @@
 //! Executes a read-only transaction at one pinned position, while records are applied.
 
 use crate::aggregation::{aggregate_at_pin, list_tags_at_pin};
+use crate::ranking::fuse_at_pin;
 use crate::work_totals::build_profile;
 use crate::{SearchContext, search_at_pin};
 use bytes::Bytes;
@@ -78,9 +79,10 @@ impl ExecuteReads for Store {
     fn is_expensive(&self, command: &ReadCommand) -> bool {
         match command {
             ReadCommand::Keys { .. } | ReadCommand::Digest => true,
-            ReadCommand::Aggregate(_) | ReadCommand::Profile(_) | ReadCommand::TagValues { .. } => {
-                true
-            }
+            ReadCommand::Aggregate(_)
+            | ReadCommand::Hybrid(_)
+            | ReadCommand::Profile(_)
+            | ReadCommand::TagValues { .. } => true,
             ReadCommand::Scan { count, .. } => *count > MAX_CHEAP_KEY_COUNT,
             ReadCommand::Exists { keys } | ReadCommand::Watch { keys } => {
                 keys.len() > MAX_CHEAP_KEY_COUNT
@@ -200,6 +202,9 @@ impl<'a> PinnedSource<'a> {
                 ReadCommand::Aggregate(request) => {
                     self.aggregate_matches(request, context.get_or_insert_default(), &mut reader)
                 }
+                ReadCommand::Hybrid(request) => {
+                    self.fuse_searches(request, context.get_or_insert_default(), &mut reader)
+                }
                 ReadCommand::TagValues {
                     index_name,
                     attribute,
@@ -278,6 +283,19 @@ impl<'a> PinnedSource<'a> {
             Some(_) => Reply::Encoded(response.encode_for_cursor()),
             None => Reply::Aggregate(Box::new(response)),
         })
+    }
+
+    fn fuse_searches(
+        &mut self,
+        request: &HybridRequest,
+        context: &mut SearchContext,
+        reader: &mut Reader,
+    ) -> Result<Reply, ReadError> {
+        reader.count_reply_bytes(0)?;
+        let (pin, indexes) = (&mut self.pin, &self.pinned_indexes);
+        let response = fuse_at_pin(self.store, pin, indexes, request, context)?;
+        reader.count_reply_bytes(response.rows.get_memory_bytes())?;
+        Ok(Reply::Hybrid(Box::new(response)))
     }
 
     fn find_document<'s>(&'s mut self, state: &'s State, key: &[u8]) -> Option<Document<'s>> {

@@ -4,12 +4,13 @@ use crate::Interruption;
 use crate::expansion::fill_expansions;
 use crate::listed_keys::locate_listed_keys;
 use crate::order::{SortColumn, SortPlan};
+use crate::ranking::collect_statistics;
 use crate::view::{RowLayout, RowSets};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use vecgraft_distance::convert_to_score;
-use vecgraft_filter::{CompiledFilter, Expansions, FilterIndex, find_field_index};
+use vecgraft_filter::{CompiledFilter, Expansions, FilterIndex, Scorer, find_field_index};
 use vecgraft_graph::FineDistances;
 use vecgraft_model::*;
 use vecgraft_state::catalog::{Catalog, IndexEntry, IndexId};
@@ -53,6 +54,11 @@ pub(crate) struct SearchPlan {
     pub layout: RowLayout,
     /// Those of `INKEYS`, if the search has it.
     pub key_rows: RowSets,
+    /// With a `scorer` it covers the whole index, as statistics do. Otherwise it is `layout`.
+    pub text_layout: RowLayout,
+    pub scorer: Option<Box<Scorer>>,
+    /// Whether the scores order the hits.
+    pub is_ranked: bool,
     /// That of the row field, unless the search is an unfiltered KNN, which seldom needs it.
     pub node_filter: Option<Arc<FilterIndex>>,
     /// For `filter`.
@@ -71,11 +77,26 @@ impl SearchPlan {
     ) -> Result<Self, ReadError> {
         let definition = &*index.definition;
         let mut charge = ReplyCharge::default();
-        let filter_bytes = CompiledFilter::estimate_bytes(&request.filter, definition);
+        let is_ranked = is_ranked(request, definition);
+        let is_scored = is_ranked || has_score_output(request);
+        if request.scoring.function == ScoreFunction::Bm25Normalized
+            && is_scored
+            && !is_ranked
+            && request.knn.is_none()
+        {
+            return Err(ReadError::Failure(CommandError::Invalid(
+                "SCORER BM25STD.NORM is not supported with SORTBY or VECTOR_RANGE".to_owned(),
+            )));
+        }
+        let filter_bytes = CompiledFilter::estimate_bytes(&request.filter, definition, is_scored);
         charge.grow_to(filter_bytes)?;
         let mut expansions = Expansions::default();
-        let filter =
-            CompiledFilter::compile_expanded(&request.filter, definition, &mut expansions)?;
+        let filter = CompiledFilter::compile_expanded(
+            &request.filter,
+            definition,
+            &mut expansions,
+            is_scored,
+        )?;
         let state = undo.lock_state(store)?;
         if !catalog.is_index_ready(index) {
             let (name, percent) = (definition.name.escape_ascii(), state.sweep_percent);
@@ -134,6 +155,12 @@ impl SearchPlan {
             sort_plan: None,
             layout,
             key_rows: locate_listed_keys(store, undo, layout, &request.filter)?,
+            text_layout: match is_scored {
+                true => RowLayout::new(None, index, layout.shards),
+                false => layout,
+            },
+            scorer: None,
+            is_ranked,
             node_filter,
             charge,
         };
@@ -144,11 +171,20 @@ impl SearchPlan {
         }
         if expansions.has_terms() {
             (plan.charge).grow_to(2 * filter_bytes + expansions.count_bytes()?)?;
-            plan.filter =
-                CompiledFilter::compile_expanded(&request.filter, definition, &mut expansions)?;
+            plan.filter = CompiledFilter::compile_expanded(
+                &request.filter,
+                definition,
+                &mut expansions,
+                is_scored,
+            )?;
         }
         if has_expired_members {
             (plan.filter).exclude_expired(definition, catalog.expired_times.list_ranges());
+        }
+        if let Some(mut scorer) = plan.filter.take_scorer(&index.definition) {
+            collect_statistics(store, undo, catalog, &plan, &mut scorer)
+                .map_err(Interruption::into_read_error)?;
+            plan.scorer = Some(Box::new(scorer));
         }
         Ok(plan)
     }
@@ -259,6 +295,22 @@ impl SearchPlan {
             column,
             is_descending: *is_descending,
         }))
+    }
+}
+
+fn has_score_output(request: &SearchRequest) -> bool {
+    matches!(request.scoring.usage, ScoreUse::Reply | ScoreUse::Field) && request.limit > 0
+}
+
+fn is_ranked(request: &SearchRequest, definition: &IndexDefinition) -> bool {
+    let has_other_order = || request.sort_order.is_some() || request.has_vector_clause();
+    match request.scoring.usage {
+        ScoreUse::None => false,
+        _ if request.limit == 0 || has_other_order() => false,
+        ScoreUse::DefaultOrder => {
+            definition.options.analyzer != Analyzer::Version1 && request.filter.has_scored_text()
+        }
+        ScoreUse::Order | ScoreUse::Reply | ScoreUse::Field => true,
     }
 }
 

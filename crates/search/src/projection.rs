@@ -28,7 +28,14 @@ struct DeferredReads {
     blanks: SmallVec<[Range<usize>; 16]>,
 }
 
+/// Scores that the caller has computed, one for each hit of the page.
+pub(crate) struct ScoreColumn<'a> {
+    pub name: &'a [u8],
+    pub scores: Vec<Option<f64>>,
+}
+
 enum ColumnSource<'a> {
+    Given { scores: &'a [Option<f64>] },
     Score { clause_index: usize },
     HashField { identifier: &'a [u8] },
 }
@@ -48,12 +55,13 @@ impl Search<'_> {
     pub(crate) fn write_hits(
         &mut self,
         page: Range<usize>,
+        score_columns: &[ScoreColumn],
         response: &mut SearchResponse,
     ) -> Result<(), ReadError> {
         let (plan, definition, context) = (self.plan, &*self.index.definition, &mut *self.context);
         response.clear_hits();
         response.has_fields = !matches!(self.request.projection, Projection::KeysOnly);
-        let columns = match &self.request.projection {
+        let mut columns = match &self.request.projection {
             Projection::KeysOnly => SmallVec::new(),
             Projection::Fields(fields) => bind_return_fields(plan, definition, fields),
             Projection::AllFields => {
@@ -61,6 +69,11 @@ impl Search<'_> {
                 list_score_columns(plan, definition, has_knn, &mut context.score_name)
             }
         };
+        for ScoreColumn { name, scores } in score_columns {
+            columns.retain(|column| column.name != *name);
+            let source = ColumnSource::Given { scores };
+            columns.push(Column { name, source });
+        }
         let mut writer = HitWriter {
             response,
             deferred_reads: SmallVec::new(),
@@ -91,6 +104,9 @@ impl Search<'_> {
                 writer.response.push_hit(document.get_key());
                 for Column { name, source } in &columns {
                     match *source {
+                        ColumnSource::Given { scores } => {
+                            scores[index].inspect(|&score| writer.write_score(name, score));
+                        }
                         ColumnSource::Score { clause_index } => {
                             let distance = match self.ranges.get(clause_index) {
                                 Some(range) => range.distances.get(&hit.document_id).copied(),
@@ -99,7 +115,7 @@ impl Search<'_> {
                             if let Some(distance) = distance {
                                 writer.write_score(
                                     name,
-                                    plan.clauses[clause_index].compute_score(distance),
+                                    plan.clauses[clause_index].compute_score(distance) + 0.0,
                                 );
                             }
                         }
@@ -210,9 +226,9 @@ fn list_score_columns<'a>(
 
 impl HitWriter<'_> {
     /// Writes the shortest decimal that identifies `score`.
-    fn write_score(&mut self, name: &[u8], score: f32) {
+    fn write_score(&mut self, name: &[u8], score: impl zmij::Float) {
         let mut buffer = zmij::Buffer::new();
-        let text = buffer.format(score + 0.0);
+        let text = buffer.format(score);
         self.response
             .push_field(name, text.strip_suffix(".0").unwrap_or(text).as_bytes());
     }

@@ -7,13 +7,14 @@
 
 use crate::changed_rows::is_member;
 use crate::order::compute_sort_key;
+use crate::projection::ScoreColumn;
 use crate::selection::Selection;
 use crate::source::measure_changed_vectors;
 use crate::view::RowLayout;
 use crate::{Collector, Hit, Interruption, Search};
 use roaring::RoaringBitmap;
 use std::ops::Range;
-use vecgraft_model::SearchResponse;
+use vecgraft_model::{SCORE_FIELD, ScoreUse, SearchResponse};
 use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::pin::ReadError;
 
@@ -34,8 +35,27 @@ impl Collector for SearchResponse {
         proposal: Proposal,
     ) -> Result<(), Interruption> {
         self.position = search.position;
-        let page = search.order_hits(search.plan.layout, proposal, self)?;
-        Ok(search.write_hits(page, self)?)
+        let request = search.request;
+        let (page, mut scores);
+        match proposal {
+            Proposal::Selection(selection) if search.plan.is_ranked => {
+                let ranks = request.offset..request.offset.saturating_add(request.limit);
+                scores = search.rank_matches(Some(&selection.matches), ranks)?;
+                (page, self.total_count) = (0..scores.len(), selection.matches.count_rows() as u64);
+            }
+            proposal => {
+                ((page, self.total_count), scores) = (search.order_hits(proposal)?, Vec::new());
+                if search.plan.scorer.is_some() {
+                    scores = search.score_page(page.clone(), self.total_count as usize)?;
+                }
+            }
+        }
+        let column = (request.scoring.usage == ScoreUse::Field).then(|| ScoreColumn {
+            name: SCORE_FIELD,
+            scores: scores.iter().copied().map(Some).collect(),
+        });
+        self.scores = (request.scoring.usage == ScoreUse::Reply).then_some(scores);
+        Ok(search.write_hits(page, column.as_slice(), self)?)
     }
 }
 
@@ -192,17 +212,15 @@ impl Search<'_> {
         })
     }
 
-    /// Sorts `context.hits`, sets the total, and returns the hits of the page.
-    fn order_hits(
+    /// Sorts `context.hits`, and returns the hits of the page and the total.
+    pub(crate) fn order_hits(
         &mut self,
-        layout: RowLayout,
         proposal: Proposal,
-        response: &mut SearchResponse,
-    ) -> Result<Range<usize>, Interruption> {
+    ) -> Result<(Range<usize>, u64), Interruption> {
         let hit_count = self.context.hits.len();
         let (mut offset, limit) = (self.request.offset, self.request.limit);
         let mut page_end = offset.saturating_add(limit);
-        let ordered_count = match proposal {
+        let (ordered_count, total_count) = match proposal {
             Proposal::Nearest {
                 neighbor_count,
                 max_distance,
@@ -215,14 +233,13 @@ impl Search<'_> {
                 if self.plan.sort_plan.is_some() {
                     self.sort_by_plan(offset, total_count)?;
                 }
-                response.total_count = total_count as u64;
-                total_count
+                (total_count, total_count)
             }
             Proposal::Selection(selection) => {
                 let total_count = selection.matches.count_rows();
-                response.total_count = total_count as u64;
                 let Some(shortlist) = &selection.shortlist else {
-                    return self.list_unsorted_page(layout, *selection);
+                    let page = self.list_unsorted_page(self.plan.layout, *selection)?;
+                    return Ok((page, total_count as u64));
                 };
                 let skipped_count = shortlist.skipped_rows.count_rows();
                 if skipped_count > offset || skipped_count + hit_count < page_end.min(total_count) {
@@ -230,9 +247,10 @@ impl Search<'_> {
                 }
                 (offset, page_end) = (offset - skipped_count, page_end - skipped_count);
                 self.sort_by_plan(offset, hit_count)?;
-                hit_count
+                (hit_count, total_count)
             }
         };
-        Ok(offset.min(ordered_count)..page_end.min(ordered_count))
+        let page = offset.min(ordered_count)..page_end.min(ordered_count);
+        Ok((page, total_count as u64))
     }
 }

@@ -4,6 +4,7 @@
 //! the segments that it overlaps, and a sort only the leading ones.
 
 use crate::changed_rows::RowChanges;
+use crate::plan::SearchPlan;
 use crate::resolve::Proposal;
 use crate::shortlist::Shortlist;
 use crate::view::{Partitions, RowAddress, RowSets, SegmentId};
@@ -93,6 +94,14 @@ pub(crate) struct Selection {
 }
 
 impl Selection {
+    pub fn create_empty(plan: &SearchPlan) -> Self {
+        Self {
+            matches: Matches::default(),
+            shortlist: None,
+            changes: RowChanges::new(plan),
+        }
+    }
+
     /// Removes the row of each version that a changed document has had since the pinned position,
     /// because a new vector moves a document to another row. Whichever document had one of those
     /// rows at that position is among `undo.list_changes`.

@@ -7,7 +7,7 @@ use crate::selection::Selection;
 use crate::view::{NODE_PARTITION_INDEX, RowLayout, SegmentId};
 use crate::{Hit, Interruption, Search};
 use hashbrown::HashMap;
-use roaring::{MultiOps, RoaringBitmap};
+use roaring::MultiOps;
 use std::ops::Range;
 use vecgraft_model::NodeId;
 use vecgraft_state::document::Document;
@@ -67,14 +67,14 @@ impl Search<'_> {
             let rows = &(segments.iter().filter_map(|(id, _)| listed.0.remove(id))).union();
             let get_id = |slot_index| layout.get_slot_id(partition_index, slot_index);
             let document_ids = match partition_index {
-                NODE_PARTITION_INDEX => self.find_node_owners(layout, rows, local_ranks)?,
+                NODE_PARTITION_INDEX => {
+                    let nodes = rows.iter().skip(local_ranks.start).take(local_ranks.len());
+                    self.find_node_owners(layout, nodes.map(NodeId).collect())?
+                }
                 _ if is_key_ordered => rows.iter().map(get_id).collect(),
                 _ => self.rank_by_key_hash(layout, rows.iter().map(get_id), local_ranks)?,
             };
-            (self.context.hits).extend(document_ids.into_iter().map(|document_id| Hit {
-                document_id,
-                distance: 0.0,
-            }));
+            (self.context.hits).extend(document_ids.into_iter().map(Hit::from_document_id));
         }
         if is_key_ordered {
             self.sort_by_key(ranks)?;
@@ -83,15 +83,15 @@ impl Search<'_> {
         Ok(0..page.len())
     }
 
-    /// Returns the documents that had the nodes with the given `ranks` at the pinned position.
-    fn find_node_owners(
+    /// Returns the documents that had `nodes` at the pinned position.
+    pub(crate) fn find_node_owners(
         &mut self,
         layout: RowLayout,
-        nodes: &RoaringBitmap,
-        ranks: Range<usize>,
+        nodes: Vec<NodeId>,
     ) -> Result<Vec<DocumentId>, ReadError> {
-        let table_id = layout.table_id.expect("only a row field has nodes");
-        let nodes = Vec::from_iter(nodes.iter().skip(ranks.start).take(ranks.len()).map(NodeId));
+        let Some(table_id) = layout.table_id else {
+            return Ok(Vec::new());
+        };
         let mut labels = Vec::with_capacity(nodes.len());
         for slice in nodes.chunks(SLICE_ROW_COUNT) {
             let state = self.undo.lock_state(self.store)?;
@@ -119,7 +119,7 @@ impl Search<'_> {
 
     /// Returns those of one stripe's documents that have the given `ranks` by key hash and key. It
     /// selects by the hashes that the slots hold, and reads only the selected documents.
-    fn rank_by_key_hash(
+    pub(crate) fn rank_by_key_hash(
         &mut self,
         layout: RowLayout,
         document_ids: impl Iterator<Item = DocumentId>,

@@ -35,6 +35,10 @@ pub(crate) struct RowAddress {
 }
 
 impl RowAddress {
+    pub fn get_node(self) -> Option<NodeId> {
+        (self.partition_index == NODE_PARTITION_INDEX).then_some(NodeId(self.row))
+    }
+
     pub fn get_segment_id(self) -> SegmentId {
         SegmentId {
             partition_index: self.partition_index,
@@ -146,6 +150,7 @@ pub(crate) struct PartitionReader<'a> {
     pub partition_index: usize,
     store: &'a Store,
     plan: &'a SearchPlan,
+    layout: RowLayout,
     filter: Option<Cow<'a, Arc<FilterIndex>>>,
     ranges: &'a [RangeMatches],
     /// The index then reads as empty, which ends an evaluation soon.
@@ -160,9 +165,20 @@ impl<'a> PartitionReader<'a> {
         plan: &'a SearchPlan,
         ranges: &'a [RangeMatches],
     ) -> Result<Self, Interruption> {
+        Self::open_layout(store, plan, plan.layout, ranges)
+    }
+
+    #[inline]
+    fn open_layout(
+        store: &'a Store,
+        plan: &'a SearchPlan,
+        layout: RowLayout,
+        ranges: &'a [RangeMatches],
+    ) -> Result<Self, Interruption> {
         check_cancellation()?;
-        let mut filter = plan.node_filter.as_ref().map(Cow::Borrowed);
-        if let (None, Some(table_id)) = (&filter, plan.layout.table_id) {
+        let is_planned = layout.table_id == plan.layout.table_id;
+        let mut filter = (plan.node_filter.as_ref().filter(|_| is_planned)).map(Cow::Borrowed);
+        if let (None, Some(table_id)) = (&filter, layout.table_id) {
             let state = store.state.read();
             plan.find_index(&state)?;
             filter = (state.keyspace.node_filters.share_filter(table_id)).map(Cow::Owned);
@@ -171,6 +187,7 @@ impl<'a> PartitionReader<'a> {
             partition_index: NODE_PARTITION_INDEX,
             store,
             plan,
+            layout,
             filter,
             ranges,
             is_cancelled: false,
@@ -221,7 +238,7 @@ impl IndexReader for PartitionReader<'_> {
             partition_index,
             row,
         });
-        let _ = (self.plan.layout.find_documents(&state, addresses))
+        let _ = (self.layout.find_documents(&state, addresses))
             .map(|entry| entry.and_then(|(_, document)| document.find_inline_value(identifier)))
             .map(Option::unwrap_or_default)
             .try_for_each(visit);
@@ -250,11 +267,30 @@ impl<'a> Partitions<'a> {
         plan: &'a SearchPlan,
         ranges: &'a [RangeMatches],
     ) -> Result<Self, Interruption> {
-        let node_reader = PartitionReader::open_reader(store, plan, ranges)?;
+        Self::open_stripes(PartitionReader::open_reader(store, plan, ranges)?)
+    }
+
+    /// Opens the partitions of `plan.text_layout`.
+    pub fn open_text_readers(store: &'a Store, plan: &'a SearchPlan) -> Result<Self, Interruption> {
+        Self::open_stripes(PartitionReader::open_layout(
+            store,
+            plan,
+            plan.text_layout,
+            &[],
+        )?)
+    }
+
+    fn open_stripes(node_reader: PartitionReader<'a>) -> Result<Self, Interruption> {
+        let PartitionReader {
+            store,
+            plan,
+            layout,
+            ..
+        } = node_reader;
         let state = store.state.read();
         plan.find_index(&state)?;
         let open_stripe = |partition_index| node_reader.open_stripe(&state, partition_index);
-        let mut readers = Vec::from_iter((1..plan.layout.partition_count).map(open_stripe));
+        let mut readers = Vec::from_iter((1..layout.partition_count).map(open_stripe));
         readers.insert(NODE_PARTITION_INDEX, node_reader);
         Ok(Self(readers))
     }

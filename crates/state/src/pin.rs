@@ -282,6 +282,11 @@ impl UndoReader {
         }
     }
 
+    /// Returns the document that an id had at the position, if that has changed since.
+    pub fn find_replaced_document(&self, id: DocumentId) -> Option<Document<'_>> {
+        self.get_old_document(*self.changes.get(&id)?)
+    }
+
     /// Calls `visit(index, document, state)` with the document that each `get_id(&items[index])`
     /// had at the position. It releases the publish lock whenever a bounded amount was visited.
     #[inline]

@@ -279,6 +279,7 @@ impl Reader {
             ReadCommand::Search(_)
             | ReadCommand::Aggregate(_)
             | ReadCommand::Profile(_)
+            | ReadCommand::Hybrid(_)
             | ReadCommand::TagValues { .. }
             | ReadCommand::Digest => {
                 return Err(ReadError::Failure(CommandError::Invalid(

@@ -151,6 +151,7 @@ fn measure_searches(arguments: &Arguments, store: &Store) {
             knn: None,
             projection: Projection::KeysOnly,
             timeout: None,
+            scoring: Default::default(),
             sort_order: None,
             offset: 0,
             limit: 10,

@@ -3,7 +3,7 @@
 use super::SessionCommand;
 use super::arguments::{Arguments, create_unsupported_error};
 use super::expression::parse_expression;
-use super::search::{SearchParser, strip_sigil};
+use super::search::{SearchParser, parse_score_function, strip_sigil};
 use std::time::Duration;
 use vecgraft_model::*;
 
@@ -23,12 +23,13 @@ const DEFAULT_CURSOR: CursorOptions = CursorOptions {
 
 pub(super) fn parse_aggregation(arguments: &mut Arguments) -> Result<ReadCommand, CommandError> {
     let (mut parser, mut cursor) = (PipelineParser::default(), None);
-    let search = SearchParser::default().parse_request(arguments, |option, arguments| {
+    let (mut scorer_name, mut adds_scores) = (None, false);
+    let mut search = SearchParser::default().parse_request(arguments, |option, arguments| {
         match option {
             "WITHCURSOR" => cursor = Some(parse_cursor_options(arguments)?),
-            // redis-py names its default scorer in every request. Only ADDSCORES would use it.
-            "SCORER" => drop(arguments.take_bytes("SCORER")?),
-            "ADDSCORES" | "WITHSCHEMA" | "RETURN" | "NOCONTENT" | "WITHSCORES" => {
+            "SCORER" => scorer_name = Some(arguments.take_bytes("SCORER")?),
+            "ADDSCORES" => adds_scores = true,
+            "WITHSCHEMA" | "RETURN" | "NOCONTENT" | "WITHSCORES" => {
                 return Err(create_unsupported_error(format_args!(
                     "FT.AGGREGATE option {option}"
                 )));
@@ -37,6 +38,14 @@ pub(super) fn parse_aggregation(arguments: &mut Arguments) -> Result<ReadCommand
         }
         Ok(true)
     })?;
+    // redis-py names its default scorer in every request, also without ADDSCORES.
+    if adds_scores {
+        let function = scorer_name.as_deref().map(parse_score_function);
+        search.scoring = Scoring {
+            function: function.transpose()?.unwrap_or_default(),
+            usage: ScoreUse::Field,
+        };
+    }
     Ok(ReadCommand::Aggregate(Box::new(AggregateRequest {
         search: *search,
         pipeline: parser.finish_pipeline(),

@@ -7,6 +7,7 @@ mod arguments;
 mod create_index;
 mod data;
 mod expression;
+mod hybrid;
 mod node;
 mod search;
 mod search_filters;

@@ -1,18 +1,18 @@
 //! Parses the options of `FT.SEARCH`. The query string is parsed by `crate::query`.
 
-use super::arguments::{Arguments, check_unreserved, create_unsupported_error};
+use super::arguments::{Arguments, Keyword, check_unreserved, create_unsupported_error};
 use super::create_index::parse_language;
 use super::search_filters::parse_filter_option;
 use crate::query::{Dialect, QueryOptions, parse_query};
 use bytes::Bytes;
 use std::time::Duration;
 use vecgraft_model::{
-    CommandError, Filter, POSITION_FIELD, Projection, ReturnField, SearchRequest, SortOrder,
-    quote_bytes,
+    CommandError, Filter, POSITION_FIELD, Projection, ReturnField, ScoreFunction, ScoreUse,
+    Scoring, SearchRequest, SortOrder, quote_bytes,
 };
 
 /// Limit on the count of `KNN`, and on the offset plus the count of `LIMIT`.
-const MAX_RESULT_COUNT: usize = 1_000_000;
+pub(super) const MAX_RESULT_COUNT: usize = 1_000_000;
 const MAX_PARAMETER_COUNT: usize = 1024;
 const MAX_RETURN_ARGUMENT_COUNT: usize = 1024;
 
@@ -30,7 +30,26 @@ impl SearchParser {
         &mut self,
         arguments: &mut Arguments,
     ) -> Result<Box<SearchRequest>, CommandError> {
-        self.parse_request(arguments, |_, _| Ok(false))
+        let (mut function, mut returns_scores) = (None, false);
+        let mut request = self.parse_request(arguments, |option, arguments| {
+            match option {
+                "WITHSCORES" => returns_scores = true,
+                "SCORER" => {
+                    function = Some(parse_score_function(arguments.take_borrowed("SCORER")?)?)
+                }
+                _ => return Ok(false),
+            }
+            Ok(true)
+        })?;
+        request.scoring = Scoring {
+            function: function.unwrap_or_default(),
+            usage: match function {
+                _ if returns_scores => ScoreUse::Reply,
+                Some(_) => ScoreUse::Order,
+                None => ScoreUse::DefaultOrder,
+            },
+        };
+        Ok(request)
     }
 
     /// `parse_own_option` gets each option first, and returns whether it has taken its arguments.
@@ -99,18 +118,14 @@ impl SearchParser {
                         _ => Dialect::Version2,
                     }
                 }
-                "TIMEOUT" => {
-                    let timeout_ms = arguments.take_number("TIMEOUT", 0..=u64::MAX)?;
-                    request.timeout = Some(Duration::from_millis(timeout_ms));
-                }
+                "TIMEOUT" => request.timeout = Some(parse_timeout(arguments)?),
                 "VERBATIM" => options.words.skips_stemming = true,
                 "NOSTOPWORDS" => options.words.keeps_stop_words = true,
                 "LANGUAGE" => options.words.language = Some(parse_language(arguments)?),
                 // A search always counts.
                 "WITHCOUNT" | "WITHOUTCOUNT" => {}
-                "WITHSCORES" | "WITHPAYLOADS" | "WITHSORTKEYS" | "INFIELDS" | "SUMMARIZE"
-                | "HIGHLIGHT" | "SLOP" | "INORDER" | "EXPANDER" | "SCORER" | "EXPLAINSCORE"
-                | "PAYLOAD" | "FORMAT" => {
+                "WITHPAYLOADS" | "WITHSORTKEYS" | "INFIELDS" | "SUMMARIZE" | "HIGHLIGHT"
+                | "SLOP" | "INORDER" | "EXPANDER" | "EXPLAINSCORE" | "PAYLOAD" | "FORMAT" => {
                     return Err(create_unsupported_error(format_args!(
                         "FT.SEARCH option {}",
                         &*option
@@ -125,7 +140,11 @@ impl SearchParser {
         Ok(options)
     }
 
-    fn parse_parameters(&mut self, arguments: &mut Arguments) -> Result<(), CommandError> {
+    pub fn get_parameters(&self) -> &[(Bytes, Bytes)] {
+        &self.parameters
+    }
+
+    pub fn parse_parameters(&mut self, arguments: &mut Arguments) -> Result<(), CommandError> {
         let max_count = 2 * (MAX_PARAMETER_COUNT - self.parameters.len());
         let mut pairs = arguments.take_counted("PARAMS count", max_count)?;
         while let Some(name) = pairs.take_optional() {
@@ -162,6 +181,22 @@ impl SearchParser {
             }
         }
         Ok(Projection::Fields(fields))
+    }
+}
+
+pub(super) fn parse_timeout(arguments: &mut Arguments) -> Result<Duration, CommandError> {
+    (arguments.take_number("TIMEOUT", 0..=u64::MAX)).map(Duration::from_millis)
+}
+
+pub(super) fn parse_score_function(name: &[u8]) -> Result<ScoreFunction, CommandError> {
+    match &*Keyword::new(name) {
+        "BM25STD" => Ok(ScoreFunction::Bm25),
+        "BM25STD.TANH" => Ok(ScoreFunction::Bm25Tanh),
+        "BM25STD.NORM" => Ok(ScoreFunction::Bm25Normalized),
+        _ => Err(CommandError::Invalid(format!(
+            "SCORER {} is not supported: expected BM25STD, BM25STD.TANH or BM25STD.NORM",
+            quote_bytes(name)
+        ))),
     }
 }
 

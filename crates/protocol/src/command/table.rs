@@ -2,7 +2,9 @@
 
 use super::arguments::{Arguments, create_unsupported_error, create_value_error};
 use super::unsupported::create_unknown_command_error;
-use super::{Command, NodeCommand, SentinelQuery, SessionCommand, aggregate, data, node, session};
+use super::{
+    Command, NodeCommand, SentinelQuery, SessionCommand, aggregate, data, hybrid, node, session,
+};
 use hashbrown::HashMap;
 use std::sync::LazyLock;
 use vecgraft_model::{CommandError, ExpiryTime, ReadCommand, WriteCommand};
@@ -55,6 +57,7 @@ static COMMANDS: &[CommandSpec] = {
     &[
         Spec("FT.SEARCH",      ReadOnly,  Keyspace,      Search),
         Spec("FT.AGGREGATE",   ReadOnly,  Keyspace,      Read(aggregate::parse_aggregation)),
+        Spec("FT.HYBRID",      ReadOnly,  Keyspace,      Read(hybrid::parse_hybrid_search)),
         Spec("FT.TAGVALS",     ReadOnly,  Keyspace,      Read(aggregate::parse_tag_values)),
         Spec("FT.PROFILE",     ReadOnly,  Keyspace,      Read(aggregate::parse_profile)),
         Spec("FT.INFO",        ReadOnly,  Catalog,       Read(data::parse_index_info)),

@@ -23,7 +23,6 @@ pub(super) fn create_unknown_command_error(name: &Keyword) -> CommandError {
         }
         "SYNC" | "PSYNC" | "REPLCONF" => "Redis replication is not supported; use --replica-of",
         "ACL" => "users are not supported; use --password-file",
-        "FT.HYBRID" => "hybrid ranking is not supported",
         "FT.ALTER" => {
             "changing a schema is not supported; create a second index and use FT.ALIASUPDATE"
         }

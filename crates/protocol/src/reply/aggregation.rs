@@ -1,7 +1,7 @@
-//! The reply shapes of `FT.AGGREGATE`.
+//! The reply shapes of `FT.AGGREGATE` and `FT.HYBRID`.
 
 use super::{ReplyWriter, RespVersion};
-use vecgraft_model::{AggregateResponse, Value, format_number};
+use vecgraft_model::{AggregateResponse, HybridResponse, Value, format_number};
 
 impl ReplyWriter<'_> {
     pub(super) fn write_aggregate_response(&mut self, response: &AggregateResponse) {
@@ -19,7 +19,23 @@ impl ReplyWriter<'_> {
         self.finish_results(response.total_count, response.position);
     }
 
-    pub(super) fn write_row(&mut self, row: &[(&[u8], Value)]) {
+    pub(super) fn write_hybrid_response(&mut self, response: &HybridResponse) {
+        let (rows, has_position) = (&response.rows, self.version == RespVersion::Resp3);
+        self.write_map_header(4 + usize::from(has_position));
+        self.write_encoded(b"+total_results\r\n");
+        self.write_number(b':', rows.total_count);
+        self.write_encoded(b"+results\r\n");
+        self.write_array_header(rows.get_row_count());
+        rows.list_rows().for_each(|row| self.write_row(&row));
+        self.write_encoded(b"+warnings\r\n*0\r\n+execution_time\r\n");
+        self.write_double(response.execution_time.as_nanos() as f64 / 1e6);
+        if has_position {
+            self.write_encoded(b"+position\r\n");
+            self.write_number(b':', rows.position.0);
+        }
+    }
+
+    fn write_row(&mut self, row: &[(&[u8], Value)]) {
         self.write_map_header(row.len());
         for (name, value) in row {
             self.write_bulk(name);

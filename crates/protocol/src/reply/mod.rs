@@ -51,6 +51,7 @@ impl<'a> ReplyWriter<'a> {
             Reply::Encoded(bytes) => self.output.extend_from_slice(bytes),
             Reply::Error(error) => self.write_error(error),
             Reply::Search(response) => self.write_search_response(response),
+            Reply::Hybrid(response) => self.write_hybrid_response(response),
             Reply::Aggregate(response) => self.write_aggregate_response(response),
             Reply::Profile(replies) if self.version == RespVersion::Resp2 => {
                 self.write_array_header(replies.len());
@@ -105,6 +106,19 @@ impl<'a> ReplyWriter<'a> {
 
     pub fn write_array_header(&mut self, element_count: usize) {
         self.write_length(b'*', element_count);
+    }
+
+    /// Writes the shortest decimal that identifies the finite `number`. RESP2 has it as a string.
+    fn write_double(&mut self, number: f64) {
+        let mut buffer = zmij::Buffer::new();
+        let text = buffer.format_finite(number);
+        let text = text.strip_suffix(".0").unwrap_or(text).as_bytes();
+        match self.version {
+            RespVersion::Resp2 => self.write_bulk(text),
+            RespVersion::Resp3 => [b",", text, b"\r\n"]
+                .into_iter()
+                .for_each(|own| self.write_encoded(own)),
+        }
     }
 
     pub fn write_nil_array(&mut self) {

@@ -8,12 +8,15 @@ impl ReplyWriter<'_> {
         let mut position_buffer = itoa::Buffer::new();
         let position = position_buffer.format(response.position.0).as_bytes();
         let hit_count = response.get_hit_count();
+        let scores = response.scores.as_deref();
+        let part_count = usize::from(response.has_fields) + usize::from(scores.is_some());
         self.output.reserve(response.get_max_encoded_bytes());
         if self.version == RespVersion::Resp2 {
-            self.write_array_header(1 + hit_count * (1 + usize::from(response.has_fields)));
+            self.write_array_header(1 + hit_count * (1 + part_count));
             self.write_number(b':', response.total_count);
             for hit_index in 0..hit_count {
                 self.write_bulk(response.get_key(hit_index));
+                scores.inspect(|scores| self.write_double(scores[hit_index]));
                 if response.has_fields {
                     self.write_hit_fields(response, hit_index, position);
                 }
@@ -22,9 +25,13 @@ impl ReplyWriter<'_> {
         }
         self.begin_results(hit_count);
         for hit_index in 0..hit_count {
-            self.write_map_header(2 + usize::from(response.has_fields));
+            self.write_map_header(2 + part_count);
             self.write_encoded(b"+id\r\n");
             self.write_bulk(response.get_key(hit_index));
+            if let Some(scores) = scores {
+                self.write_encoded(b"+score\r\n");
+                self.write_double(scores[hit_index]);
+            }
             if response.has_fields {
                 self.write_encoded(b"+extra_attributes\r\n");
                 self.write_hit_fields(response, hit_index, position);

@@ -62,7 +62,7 @@ pub(crate) fn aggregate_at_pin(
         return Ok(run.finish_rows(pin.position)?);
     }
     let (mut end_rank, hits) = (usize::MAX, &mut SearchResponse::default());
-    if let Some(limit) = run.find_hit_limit() {
+    if let Some(limit) = run.find_hit_limit(&search) {
         (search.sort_order, end_rank) = (limit.sort_order, limit.hit_count);
     }
     // Only the order of a plain filter is cheap to resume.
@@ -145,6 +145,7 @@ fn list_score_names(search: &SearchRequest) -> Vec<Bytes> {
         knn.score_field.clone().unwrap_or_else(create_default_name)
     }));
     append_range_names(&search.filter, &mut names);
+    names.extend((search.scoring.usage == ScoreUse::Field).then_some(SCORE_FIELD.into()));
     names
 }
 

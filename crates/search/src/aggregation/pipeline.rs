@@ -145,13 +145,26 @@ impl<'a> PipelineRun<'a> {
         matches!(first_step, Some(Step::Group(table)) if !table.needs_ordered_rows())
     }
 
-    pub(super) fn find_hit_limit(&self) -> Option<HitLimit> {
+    pub(super) fn find_hit_limit(&self, search: &SearchRequest) -> Option<HitLimit> {
         let (sort_order, hit_count) = match &self.steps.first()?.0 {
             Step::Limit(page) => (None, page.end),
             Step::Sort(RowSorter { orders, page, .. }) => {
                 let &[(slot_index, is_descending)] = &orders[..] else {
                     return None;
                 };
+                let is_score = |input: &Input| {
+                    input.slot_index == slot_index && input.source_name == SCORE_FIELD
+                };
+                if search.scoring.usage == ScoreUse::Field && self.inputs.iter().any(is_score) {
+                    return (is_descending && !search.has_vector_clause()).then_some(HitLimit {
+                        sort_order: None,
+                        hit_count: page.end,
+                    });
+                }
+                // The highest score is known only in the order of the scores.
+                if search.scoring.function == ScoreFunction::Bm25Normalized {
+                    return None;
+                }
                 let is_indexed_number = |input: &&Input| {
                     input.slot_index == slot_index
                         && input.is_numeric

@@ -15,9 +15,9 @@ use vecgraft_protocol::{NodeCommand, build_map, build_text};
 use vecgraft_transport::split_address;
 
 /// The Redis release whose commands and reply shapes vecgraft follows. Clients check it.
-pub const REDIS_VERSION: &str = "7.4.0";
-/// The matching release of the Redis query engine, 2.10.0.
-const SEARCH_MODULE_VERSION: i64 = 21000;
+pub const REDIS_VERSION: &str = "8.4.0";
+/// The matching release of the Redis query engine.
+const SEARCH_MODULE_VERSION: i64 = 80400;
 
 pub enum NodeReply {
     Value(Reply),

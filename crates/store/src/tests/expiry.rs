@@ -46,6 +46,7 @@ fn create_search(neighbor_count: Option<usize>) -> ReadCommand {
         knn: neighbor_count.map(create_clause),
         projection: Projection::AllFields,
         timeout: None,
+        scoring: Default::default(),
         sort_order: None,
         offset: 0,
         limit: KEY_COUNT,

@@ -27,6 +27,7 @@ fn generate_search(random: &mut StdRng) -> ReadCommand {
         }),
         projection: Projection::AllFields,
         timeout: None,
+        scoring: Default::default(),
         sort_order: None,
         offset: 0,
         limit: 10,

@@ -123,6 +123,7 @@ fn index_the_unchanged_tag_of_a_document_that_was_not_a_member() {
         knn: None,
         projection: Projection::KeysOnly,
         timeout: None,
+        scoring: Default::default(),
         sort_order: None,
         offset: 0,
         limit: 10,

@@ -159,6 +159,7 @@ fn check_searches(random: &mut StdRng, model: &Model, store: &Store) {
             knn: None,
             projection,
             timeout: None,
+            scoring: Default::default(),
             sort_order: None,
             offset: 0,
             limit: 100,

@@ -80,6 +80,7 @@ fn generate_search(random: &mut StdRng) -> ReadCommand {
         }),
         projection: Projection::AllFields,
         timeout: None,
+        scoring: Default::default(),
         sort_order: random.random_bool(0.5).then(|| SortOrder {
             attribute: "n".into(),
             is_descending: random.random(),

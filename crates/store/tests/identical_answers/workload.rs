@@ -57,7 +57,10 @@ pub fn create_index(name: &'static str, vector_fields: &[&'static str]) -> Write
         prefixes: vec!["d:".into()],
         fields: fields.collect(),
         skips_initial_scan: false,
-        options: Default::default(),
+        options: IndexOptions {
+            analyzer: Analyzer::Version2(Language::English),
+            ..IndexOptions::default()
+        },
     }))
 }
 
@@ -75,11 +78,12 @@ fn generate_vector(random: &mut SmallRng, attribute: &str) -> Bytes {
         .collect()
 }
 
-/// Term 0 is the most frequent.
+/// Term 0 is the most frequent. A tenth are inflected.
 fn generate_terms(random: &mut SmallRng, max_count: usize, separator: &str) -> Bytes {
     let terms = (0..random.random_range(1..=max_count)).map(|_| {
         let term_count = 1 << random.random_range(0..7);
-        format!("t{}", random.random_range(0..term_count))
+        let ending = if random.random_bool(0.1) { "s" } else { "" };
+        format!("at{}{ending}", random.random_range(0..term_count))
     });
     Vec::from_iter(terms).join(separator).into()
 }
@@ -133,6 +137,17 @@ fn choose_name(random: &mut SmallRng, names: &[&'static str]) -> &'static str {
     names.choose(random).unwrap()
 }
 
+fn generate_word(random: &mut SmallRng) -> Filter {
+    Filter::Text {
+        attributes: Vec::new(),
+        phrase: generate_terms(random, 1, ""),
+        form: match random.random_bool(0.2) {
+            true => TextForm::Partial(Affix::Prefix),
+            false => TextForm::Unquoted(WordOptions::default()),
+        },
+    }
+}
+
 /// `VECTOR_RANGE` terms use only `vector_fields`.
 pub fn generate_filter(
     random: &mut SmallRng,
@@ -153,6 +168,7 @@ pub fn generate_filter(
             phrase: generate_terms(random, 2, " "),
             form: TextForm::Quoted,
         },
+        6 => generate_word(random),
         4 => Filter::Missing {
             attribute: choose_name(random, &[vector_fields, &["tag", "number"]].concat()).into(),
         },
@@ -187,6 +203,7 @@ pub fn create_request(index_name: &'static str, filter: Filter) -> SearchRequest
         knn: None,
         projection: Projection::AllFields,
         timeout: None,
+        scoring: Default::default(),
         sort_order: None,
         offset: 0,
         limit: 10,
@@ -200,6 +217,17 @@ pub fn generate_request(random: &mut SmallRng, vector_fields: &[&'static str]) -
         _ => ("mixed", vector_fields),
     };
     let mut request = create_request(index_name, generate_filter(random, vector_fields, 2));
+    if random.random_bool(0.3) {
+        let words = Vec::from_iter((0..random.random_range(1..4)).map(|_| generate_word(random)));
+        let words = match random.random_range(0..3) {
+            0 => Filter::And(words),
+            1 => Filter::Or(words),
+            _ => Filter::Optional(Box::new(Filter::Or(words))),
+        };
+        // A word beside a range in an alternative would get an error.
+        request.filter = Filter::And(vec![words, generate_filter(random, vector_fields, 0)]);
+        request.scoring.usage = ScoreUse::Reply;
+    }
     let mut max_offset = 1 << random.random_range(0..14);
     if !vector_fields.is_empty() && random.random_bool(0.5) {
         let attribute = choose_name(random, vector_fields);

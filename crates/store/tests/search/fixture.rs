@@ -188,6 +188,7 @@ pub fn create_request(filter: Filter) -> SearchRequest {
         knn: None,
         projection: Projection::AllFields,
         timeout: None,
+        scoring: Default::default(),
         sort_order: None,
         offset: 0,
         limit: 10,

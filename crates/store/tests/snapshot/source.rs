@@ -345,6 +345,7 @@ fn create_search(index_name: &'static str, filter: Filter, knn: Option<KnnClause
         knn,
         projection: Projection::KeysOnly,
         timeout: None,
+        scoring: Default::default(),
         sort_order: None,
         offset: 0,
         limit: 100_000,

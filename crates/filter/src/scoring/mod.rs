@@ -1,0 +1,182 @@
+//! BM25 scores, as Redis's `BM25STD` defines them.
+//!
+//! Invariant: the index and a document's own fields give the same bits, and a bound is computed by the
+//! same operations in the same order, each of which is monotonic. So a bound decides ties exactly.
+
+mod candidates;
+mod row_scores;
+mod statistics;
+mod terms;
+
+pub use candidates::{CandidatePlan, SegmentLists};
+pub(crate) use terms::{ScoredTerms, Source};
+
+use crate::analyzer::StopWords;
+use crate::document_match::matches_predicate;
+use crate::frequencies::MAX_LENGTH;
+use crate::predicate::{CompiledFilter, Predicate};
+use crate::segment::DocumentFields;
+use crate::term_index::{Term, hash_term};
+use crate::text_terms::list_text_fields;
+use crate::tokenizer::visit_words;
+use smallvec::SmallVec;
+use statistics::Statistics;
+use std::borrow::Cow;
+use std::sync::Arc;
+use vecgraft_model::IndexDefinition;
+
+/// Redis has these constants as 32-bit floats.
+const K1: f64 = 1.2_f32 as f64;
+const K1_PLUS_ONE: f64 = (1.2_f32 + 1.0) as f64;
+const B: f64 = 0.75;
+
+/// The weighted occurrences of a term in a document.
+#[derive(Clone, Copy, Default)]
+struct Frequency {
+    count: u64,
+    /// Whether one is in a field that the query searches.
+    is_match: bool,
+}
+
+/// What the TEXT values of one document have.
+struct DocumentWords {
+    /// By term index.
+    frequencies: SmallVec<[Frequency; 8]>,
+    /// One for each TEXT field.
+    lengths: SmallVec<[u16; 4]>,
+}
+
+/// Scores the matches of one query. Add each segment of the index, and then call `finish_statistics`.
+pub struct Scorer {
+    definition: Arc<IndexDefinition>,
+    query: ScoredTerms,
+    stop_words: Cow<'static, StopWords>,
+    /// Whether one of them is among the sources.
+    has_stop_word: bool,
+    /// Indexes into `query.sources`, ordered by the hash of the word.
+    sources_by_hash: Vec<u32>,
+    /// Matches the members that count as deleted.
+    expiry_condition: Option<Predicate>,
+    statistics: Statistics,
+    /// The limit of each term's score as its frequency grows.
+    max_scores: Vec<f64>,
+    length_factor: f64,
+}
+
+impl CompiledFilter {
+    /// Returns `None` unless the filter was compiled with scores, and on a second call.
+    pub fn take_scorer(&mut self, definition: &Arc<IndexDefinition>) -> Option<Scorer> {
+        let query = *self.scored_terms.take()?;
+        let mut sources_by_hash = Vec::from_iter(0..query.sources.len() as u32);
+        sources_by_hash.sort_unstable_by_key(|&index| query.sources[index as usize].word.hash);
+        let stop_words = StopWords::from_options(&definition.options);
+        let is_stop_word = |word: &Term| stop_words.contains_hashed_word(&word.bytes, word.hash);
+        Some(Scorer {
+            definition: definition.clone(),
+            has_stop_word: (query.sources.iter()).any(|source| is_stop_word(&source.word)),
+            stop_words,
+            sources_by_hash,
+            expiry_condition: self.expiry_condition.as_deref().cloned(),
+            statistics: Statistics::new(query.terms.len()),
+            query,
+            max_scores: Vec::new(),
+            length_factor: 0.0,
+        })
+    }
+}
+
+impl Scorer {
+    /// Returns what each word of a TEXT field adds to a frequency and a length.
+    fn get_field_weight(&self, field_index: usize) -> u64 {
+        let weight = self.definition.fields[field_index].options.weight;
+        weight.map_or(1, |weight| (weight as u64).max(1))
+    }
+
+    pub fn finish_statistics(&mut self) {
+        let document_count = self.statistics.document_count as f64;
+        let document_score = self.definition.options.default_score.unwrap_or(1.0);
+        let terms = self.query.terms.iter().zip(&self.statistics.match_counts);
+        self.max_scores = Vec::from_iter(terms.map(|(term, &match_count)| {
+            let odds = (document_count - match_count as f64 + 0.5) / (match_count as f64 + 0.5);
+            // The logarithm of the C library can differ between machines.
+            let idf = match term.sources.is_empty() {
+                true => 1.0,
+                false => libm::log(1.0 + odds),
+            };
+            document_score * term.weight * idf * K1_PLUS_ONE
+        }));
+        self.length_factor = K1 * B * document_count / self.statistics.total_length.max(1) as f64;
+    }
+
+    /// Returns the frequency at which a term has half of its greatest score.
+    #[inline]
+    fn compute_saturation(&self, length: u64) -> f64 {
+        K1 * (1.0 - B) + self.length_factor * length as f64
+    }
+
+    #[inline]
+    fn score_term(&self, term_index: usize, frequency: f64, saturation: f64) -> f64 {
+        self.max_scores[term_index] / (1.0 + saturation / frequency)
+    }
+
+    fn count_words(&self, document: &impl DocumentFields) -> DocumentWords {
+        let mut frequencies = SmallVec::from_iter(self.query.terms.iter().map(|term| Frequency {
+            count: term.sources.is_empty().into(),
+            is_match: term.sources.is_empty(),
+        }));
+        let get_source = |&index: &u32| &self.query.sources[index as usize];
+        let mut lengths = SmallVec::new();
+        for field_index in list_text_fields(&self.definition) {
+            let value = document.get_value(&self.definition.fields[field_index].identifier);
+            let (weight, mut word_count) = (self.get_field_weight(field_index), 0);
+            visit_words(value.unwrap_or_default(), |word| {
+                let hash = hash_term(word);
+                word_count += usize::from(!self.stop_words.contains_hashed_word(word, hash));
+                let start =
+                    (self.sources_by_hash).partition_point(|own| get_source(own).word.hash < hash);
+                let sources = (self.sources_by_hash[start..].iter().map(get_source))
+                    .take_while(|source| source.word.hash == hash)
+                    .filter(|source| {
+                        source.field_index == field_index && *source.word.bytes == *word
+                    });
+                for source in sources {
+                    let frequency: &mut Frequency = &mut frequencies[source.term_index];
+                    frequency.count += weight;
+                    frequency.is_match |= source.is_searched;
+                }
+            });
+            lengths.push(word_count.min(MAX_LENGTH) as u16);
+        }
+        DocumentWords {
+            frequencies,
+            lengths,
+        }
+    }
+
+    fn matches_document(&self, predicate: &Predicate, document: &impl DocumentFields) -> bool {
+        matches_predicate(predicate, &self.definition, document, &|_| false)
+    }
+
+    /// `document` must match the query.
+    pub fn score_document(&self, document: &impl DocumentFields) -> f64 {
+        let words = self.count_words(document);
+        let weigh_length =
+            |(field_index, length)| self.get_field_weight(field_index) * u64::from(length);
+        let length = (list_text_fields(&self.definition).zip(words.lengths)).map(weigh_length);
+        let saturation = self.compute_saturation(length.sum());
+        let mut guard_results = SmallVec::<[_; 8]>::from_elem(None, self.query.guards.len());
+        let mut score = 0.0;
+        for (term_index, term) in self.query.terms.iter().enumerate() {
+            let frequency = words.frequencies[term_index];
+            let matches_guard = |&index: &usize| {
+                *guard_results[index].get_or_insert_with(|| {
+                    self.matches_document(&self.query.guards[index], document)
+                })
+            };
+            if frequency.is_match && term.guard_indexes.iter().all(matches_guard) {
+                score += self.score_term(term_index, frequency.count as f64, saturation);
+            }
+        }
+        score
+    }
+}
