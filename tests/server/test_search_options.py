@@ -1,6 +1,8 @@
 """`INKEYS`, `NOINDEX`, `INDEXEMPTY`, `FT.PROFILE`, `BGSAVE`, and the `INFO` fields of clients."""
 
+import numpy as np
 import pytest
+from redis import ResponseError
 from redis.commands.search.query import Query
 
 from harness import encode_vector, wait_until
@@ -35,6 +37,28 @@ def test_sort_by_an_unindexed_field_and_match_nothing_in_it(primary):
     for query in ["red", "@t:red", "@n:[0 10]"]:
         assert search_keys(primary, query) == []
     assert search_keys(primary, "*", "SORTBY", "t") == [2, 1]
+
+
+def test_sort_with_case_only_with_unf(primary):
+    create_index(primary, "t TEXT SORTABLE t AS exact TEXT SORTABLE UNF")
+    names = ["apple", "Banana", *["pear"] * 3000]
+    execute_commands(primary, (("HSET", key, "t", name) for key, name in enumerate(names)))
+    assert search_keys(primary, "*", "SORTBY", "t", "LIMIT", 0, 2) == [0, 1]
+    assert search_keys(primary, "*", "SORTBY", "exact", "LIMIT", 0, 2) == [1, 0]
+
+
+@pytest.mark.parametrize("dimension", [3, 100])
+def test_search_float64_vectors_and_return_them_as_written(primary, dimension):
+    create_index(primary, f"v VECTOR HNSW 6 TYPE FLOAT64 DIM {dimension} DISTANCE_METRIC COSINE")
+    vectors = np.random.default_rng(1).normal(size=(3000, dimension))
+    execute_commands(primary, (("HSET", key, "v", v.tobytes()) for key, v in enumerate(vectors)))
+    similarities = vectors @ vectors[7] / np.linalg.norm(vectors, axis=1)
+    query = ("*=>[KNN 3 @v $q EF_RUNTIME 500]", "PARAMS", 2, "q", vectors[7].tobytes())
+    assert search_keys(primary, *query) == np.argsort(-similarities)[:3].tolist()
+    assert primary.execute("HGET", 7, "v") == vectors[7].tobytes()
+    for scale, expected_message in [(1e300, "expected a finite"), (1e-300, "zero vector")]:
+        with pytest.raises(ResponseError, match=expected_message):
+            primary.execute("HSET", 7, "v", (scale * vectors[7]).tobytes())
 
 
 def test_match_empty_values_only_with_indexempty(primary):

@@ -1,7 +1,8 @@
 //! Distances between full-precision vectors.
 
 use crate::element::{
-    decode_bfloat16, decode_float16, decode_float32, is_safe_squared_norm, normalize_vector,
+    decode_bfloat16, decode_float16, decode_float32, decode_float64, is_safe_squared_norm,
+    normalize_vector,
 };
 use crate::kernels::{KernelTask, Kernels, run_task};
 use crate::lanes::{LANE_COUNT, sum_block_terms, sum_terms};
@@ -11,8 +12,8 @@ use std::sync::atomic::AtomicU8;
 use vecgraft_memory::{load_shared_bytes, prefetch_bytes, prefetch_to_second_level};
 use vecgraft_model::{ElementType, VectorFormat};
 
-/// Bytes of [`LANE_COUNT`] of the widest elements.
-const MAX_BLOCK_BYTES: usize = LANE_COUNT * size_of::<f32>();
+/// Bytes of [`LANE_COUNT`] FLOAT32 elements. A block of FLOAT64 has twice as many.
+const BLOCK_BYTES: usize = LANE_COUNT * size_of::<f32>();
 /// A dot product has an error of about 1e-7, so a smaller cosine distance is computed from the
 /// difference of the unit vectors.
 const MIN_DOT_COSINE_DISTANCE: f32 = 1e-3;
@@ -115,10 +116,10 @@ impl ExactQuery {
             "vector.len() must match the query"
         );
         // The kernel covers only whole blocks, and an unaligned vector ends in one more line.
-        let tail = &later_vector[later_vector.len() / MAX_BLOCK_BYTES * MAX_BLOCK_BYTES..];
+        let tail = &later_vector[later_vector.len() / BLOCK_BYTES * BLOCK_BYTES..];
         prefetch_bytes(tail.as_ptr().cast(), tail.len());
         if self.values.len() < LANE_COUNT {
-            let bytes = &mut [0; MAX_BLOCK_BYTES][..vector.len()];
+            let bytes = &mut [0; 2 * BLOCK_BYTES][..vector.len()];
             load_shared_bytes(vector, bytes);
             return self.compute_distance(bytes);
         }
@@ -146,6 +147,7 @@ impl ExactQuery {
     fn measure_vector(&self, vector: impl StoredVector) -> f32 {
         match self.format.element_type {
             ElementType::Float32 => self.measure_elements(vector, decode_float32),
+            ElementType::Float64 => self.measure_elements(vector, decode_float64),
             ElementType::Float16 => self.measure_elements(vector, decode_float16),
             ElementType::BFloat16 => self.measure_elements(vector, decode_bfloat16),
         }

@@ -26,6 +26,19 @@ pub enum ElementType {
     Float32,
     Float16,
     BFloat16,
+    /// Stored as written. Distances round each element to `f32`.
+    Float64,
+}
+
+impl ElementType {
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Float32 => "FLOAT32",
+            Self::Float16 => "FLOAT16",
+            Self::BFloat16 => "BFLOAT16",
+            Self::Float64 => "FLOAT64",
+        }
+    }
 }
 
 /// Shape of the little-endian byte strings in a vector field.
@@ -38,6 +51,7 @@ pub struct VectorFormat {
 impl VectorFormat {
     pub fn get_byte_count(self) -> usize {
         let element_bytes = match self.element_type {
+            ElementType::Float64 => 8,
             ElementType::Float32 => 4,
             ElementType::Float16 | ElementType::BFloat16 => 2,
         };

@@ -20,7 +20,7 @@ pub(crate) enum SortColumn {
     Number {
         field_index: usize,
     },
-    /// A TAG or TEXT field, compared bytewise with ASCII letters in lower case.
+    /// A TAG or TEXT field, compared bytewise and, unless it has `UNF`, with ASCII letters in lower case.
     Text {
         field_index: usize,
     },
@@ -57,17 +57,25 @@ impl SortValue<'_> {
 #[derive(Clone)]
 pub(crate) struct SortText<'a> {
     pub bytes: Cow<'a, [u8]>,
+    pub is_case_sensitive: bool,
     pub is_descending: bool,
 }
 
 impl Ord for SortText<'_> {
     fn cmp(&self, other: &Self) -> Ordering {
         let (left, right) = (&self.bytes[..], &other.bytes[..]);
-        let ordering = (left.iter().zip(right))
-            .find(|(left, right)| left != right && !left.eq_ignore_ascii_case(right))
-            .map_or(left.len().cmp(&right.len()), |(left, right)| {
-                left.to_ascii_lowercase().cmp(&right.to_ascii_lowercase())
-            });
+        let folded_ordering = || {
+            (left.iter().zip(right))
+                .find(|(left, right)| left != right && !left.eq_ignore_ascii_case(right))
+                .map_or(left.len().cmp(&right.len()), |(left, right)| {
+                    left.to_ascii_lowercase().cmp(&right.to_ascii_lowercase())
+                })
+        };
+        let ordering = if self.is_case_sensitive {
+            left.cmp(right)
+        } else {
+            folded_ordering()
+        };
         if self.is_descending {
             ordering.reverse()
         } else {
@@ -112,6 +120,7 @@ impl SortKey<'_> {
             SortValue::Integer(integer) => SortValue::Integer(integer),
             SortValue::Text(text) => SortValue::Text(SortText {
                 bytes: Cow::Owned(text.bytes.into_owned()),
+                is_case_sensitive: text.is_case_sensitive,
                 is_descending: text.is_descending,
             }),
             SortValue::Missing => SortValue::Missing,
@@ -160,6 +169,9 @@ impl SortPlan {
                 return find_value(field_index).map_or(SortValue::Missing, |value| {
                     SortValue::Text(SortText {
                         bytes: value.into(),
+                        is_case_sensitive: index.definition.fields[field_index]
+                            .options
+                            .is_unnormalized,
                         is_descending,
                     })
                 });

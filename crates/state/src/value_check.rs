@@ -45,11 +45,7 @@ pub fn check_value(kind: &FieldKind, value: &[u8]) -> Result<(), String> {
 pub fn check_vector(options: &VectorOptions, vector: &[u8]) -> Result<(), String> {
     let format = options.format;
     if vector.len() != format.get_byte_count() {
-        let type_name = match format.element_type {
-            ElementType::Float32 => "FLOAT32",
-            ElementType::Float16 => "FLOAT16",
-            ElementType::BFloat16 => "BFLOAT16",
-        };
+        let type_name = format.element_type.get_name();
         return Err(format!(
             "has {} bytes: expected {} bytes for {} {type_name} elements",
             vector.len(),
@@ -71,6 +67,11 @@ pub fn check_vector(options: &VectorOptions, vector: &[u8]) -> Result<(), String
     }
     // In every element type the sign is the top bit of the last byte.
     let is_zero = |element: &[u8]| {
+        if format.element_type == ElementType::Float64 {
+            return element
+                .try_into()
+                .is_ok_and(|bytes| f64::from_le_bytes(bytes) as f32 == 0.0);
+        }
         element
             .split_last()
             .is_some_and(|(last, rest)| last & 0x7f == 0 && rest.iter().all(|byte| *byte == 0))

@@ -271,6 +271,14 @@ fn parse_vector_options(arguments: &mut Arguments) -> Result<VectorOptions, Comm
         element_type: element_type.ok_or_else(|| create_missing_error("TYPE"))?,
         dimension: dimension.ok_or_else(|| create_missing_error("DIM"))?,
     };
+    // No vector is larger than the longest FLOAT32 one.
+    if format.element_type == ElementType::Float64 && format.dimension > MAX_DIMENSION / 2 {
+        return Err(CommandError::Invalid(format!(
+            "invalid DIM {}: expected at most {} for TYPE FLOAT64",
+            format.dimension,
+            MAX_DIMENSION / 2
+        )));
+    }
     let metric = metric.ok_or_else(|| create_missing_error("DISTANCE_METRIC"))?;
     Ok(VectorOptions {
         algorithm,
@@ -304,13 +312,14 @@ fn parse_element_type(attributes: &mut Arguments) -> Result<ElementType, Command
         "FLOAT32" => Ok(ElementType::Float32),
         "FLOAT16" => Ok(ElementType::Float16),
         "BFLOAT16" => Ok(ElementType::BFloat16),
-        name @ ("FLOAT64" | "INT8" | "UINT8") => {
+        "FLOAT64" => Ok(ElementType::Float64),
+        name @ ("INT8" | "UINT8") => {
             Err(create_unsupported_error(format_args!("vector TYPE {name}")))
         }
         _ => Err(create_value_error(
             "TYPE",
             name.original,
-            "FLOAT32, FLOAT16 or BFLOAT16",
+            "FLOAT32, FLOAT64, FLOAT16 or BFLOAT16",
         )),
     }
 }

@@ -2,8 +2,8 @@
 
 use super::{RespVersion, build_map, build_text};
 use vecgraft_model::{
-    Analyzer, ElementType, FieldDefinition, FieldKind, IndexInfo, IndexOptions, Language, Metric,
-    Reply, VectorAlgorithm, VectorFieldInfo, VectorOptions,
+    Analyzer, FieldDefinition, FieldKind, IndexInfo, IndexOptions, Language, Metric, Reply,
+    VectorAlgorithm, VectorFieldInfo, VectorOptions,
 };
 
 /// What Redis reports for an HNSW field created without `M` or `EF_CONSTRUCTION`.
@@ -144,11 +144,6 @@ fn list_vector_options(options: &VectorOptions) -> Entries {
         VectorAlgorithm::Graph => "HNSW",
         VectorAlgorithm::Flat => "FLAT",
     };
-    let data_type = match options.format.element_type {
-        ElementType::Float32 => "FLOAT32",
-        ElementType::Float16 => "FLOAT16",
-        ElementType::BFloat16 => "BFLOAT16",
-    };
     let metric = match options.metric {
         Metric::L2 => "L2",
         Metric::InnerProduct => "IP",
@@ -156,7 +151,10 @@ fn list_vector_options(options: &VectorOptions) -> Entries {
     };
     let mut entries = vec![
         ("algorithm", build_text(algorithm)),
-        ("data_type", build_text(data_type)),
+        (
+            "data_type",
+            build_text(options.format.element_type.get_name()),
+        ),
         ("dim", build_count(options.format.dimension)),
         ("distance_metric", build_text(metric)),
     ];

@@ -63,7 +63,14 @@ impl Search<'_> {
             is_descending,
         };
         let mut collector = Collector::new(self, sort_plan, end_rank, SortValue::Missing);
-        collector.add_leading_rows(partitions, &rows, Some(order))?;
+        // The bounds of the blocks ignore case.
+        match self.index.definition.fields[field_index]
+            .options
+            .is_unnormalized
+        {
+            true => collector.add_all_rows(&rows)?,
+            false => collector.add_leading_rows(partitions, &rows, Some(order))?,
+        }
         collector.finish_shortlist(SegmentRows::default(), SortValue::MIN)
     }
 
