@@ -180,6 +180,20 @@ def test_group_by_computed_properties(nodes):
     assert aggregate(nodes, "*", steps) == [{"tag": "red", "n": "6000"}]
 
 
+def test_compute_the_same_groups_from_columns_as_from_documents(nodes):
+    """`FIRST_VALUE` makes a pipeline read the documents of its matches."""
+    expression = "case(@stars == 4 || @price > 900, -log(@price - 500), @price % 3 >= 1 && @stars)"
+    steps = (
+        f"FILTER 'exists(@price) && @price != 3' APPLY 'ceil({expression})' AS x "
+        "GROUPBY 3 @x @category @stars REDUCE SUM 1 @price REDUCE MIN 1 @price REDUCE MAX 1 @x "
+        "REDUCE COUNT_DISTINCT 1 @price REDUCE STDDEV 1 @price REDUCE COUNT 0"
+    )
+    rows = aggregate(nodes, "*", f"{steps} REDUCE FIRST_VALUE 1 @x AS first")
+    assert all(row.pop("first") == row["x"] for row in rows)
+    assert {"nan", "0", "1", "-5"} <= {row["x"] for row in rows}
+    assert aggregate(nodes, "*", steps) == rows
+
+
 def test_evaluate_operators_and_functions(nodes):
     for expression, expected in [
         ("1 + 2 * 3 ^ 2 ^ 2 - 7 % 4 / 2", "161.5"),

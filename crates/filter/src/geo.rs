@@ -11,8 +11,8 @@ use vecgraft_model::GeoPoint;
 const EARTH_RADIUS_METERS: f64 = 6_372_797.560856;
 /// The cells of the last level are at most 0.6 m wide, and their numbers are exact in an `f64`.
 const LEVEL_COUNT: u32 = 26;
-/// A cover is refined until more cells cross the border. It then has about 1.3 times the circle's area.
-const MAX_BORDER_CELL_COUNT: usize = 32;
+/// A cover is refined until more cells cross the border. Those then have a third of the circle's area at most.
+const MAX_BORDER_CELL_COUNT: usize = 64;
 /// Exceeds the rounding error of a distance, which is largest between antipodes.
 const DISTANCE_TOLERANCE_METERS: f64 = 1.0;
 
@@ -116,13 +116,11 @@ fn unite_cells(cells: impl Iterator<Item = Cell>) -> KeyRanges {
 pub(crate) struct Circle {
     center: GeoPoint,
     radius_meters: f64,
-    /// Some of the keys that it contains.
-    inner_keys: KeyRanges,
 }
 
 impl Circle {
-    /// Also returns ranges that have all keys of the circle.
-    pub fn cover_circle(center: GeoPoint, radius_meters: f64) -> (Self, KeyRanges) {
+    /// Also returns the keys of the cells that lie inside it, and of those that cross its border.
+    pub fn cover_circle(center: GeoPoint, radius_meters: f64) -> (Self, [KeyRanges; 2]) {
         let (mut inner_cells, mut border_cells) = (
             Vec::new(),
             vec![Cell {
@@ -146,14 +144,12 @@ impl Circle {
                 }
             }
         }
-        let circle = Self {
-            center,
-            radius_meters,
-            inner_keys: unite_cells(inner_cells.iter().copied()),
-        };
         (
-            circle,
-            unite_cells(inner_cells.into_iter().chain(border_cells)),
+            Self {
+                center,
+                radius_meters,
+            },
+            [inner_cells, border_cells].map(|cells| unite_cells(cells.into_iter())),
         )
     }
 
@@ -164,8 +160,7 @@ impl Circle {
             level: LEVEL_COUNT,
             number: decode_numeric_key(key) as u64,
         };
-        self.inner_keys.contains_key(key)
-            || compute_distance_meters(self.center, cell.get_center()) <= self.radius_meters
+        compute_distance_meters(self.center, cell.get_center()) <= self.radius_meters
     }
 }
 
@@ -201,7 +196,7 @@ mod tests {
             let center = create_point(longitude, 100.0 * draw_fraction());
             let degrees = 200.0 * 1e-8_f64.powf(draw_fraction().abs());
             let radius_meters = degrees.to_radians() * EARTH_RADIUS_METERS;
-            let (circle, keys) = Circle::cover_circle(center, radius_meters);
+            let (circle, [inner_keys, border_keys]) = Circle::cover_circle(center, radius_meters);
             for _ in 0..300 {
                 let point = create_point(
                     center.longitude + 4.0 * degrees * draw_fraction(),
@@ -211,7 +206,8 @@ mod tests {
                     encode_key(encode_point(point)),
                     compute_distance_meters(center, point),
                 );
-                let is_match = keys.contains_key(key) && circle.contains_key(key);
+                let is_match = inner_keys.contains_key(key)
+                    || border_keys.contains_key(key) && circle.contains_key(key);
                 assert!(
                     is_match == (distance <= radius_meters)
                         || (distance - radius_meters).abs() < 0.4,

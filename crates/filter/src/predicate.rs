@@ -416,11 +416,18 @@ impl Compiler<'_> {
                 radius_meters,
             } => {
                 let field_index = self.find_typed_field(attribute, "GEO")?;
-                let (circle, keys) = Circle::cover_circle(*center, *radius_meters);
+                let (circle, [inner_keys, keys]) = Circle::cover_circle(*center, *radius_meters);
                 let check = ValueCheck::InCircle(Box::new(circle));
-                Predicate::And(vec![
+                let border = Predicate::And(vec![
                     Predicate::Numeric { field_index, keys },
                     Predicate::Value { field_index, check },
+                ]);
+                Predicate::Or(vec![
+                    Predicate::Numeric {
+                        field_index,
+                        keys: inner_keys,
+                    },
+                    border,
                 ])
             }
             Filter::Keys(keys) => {

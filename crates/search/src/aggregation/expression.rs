@@ -1,6 +1,6 @@
 //! Binds and evaluates the expressions of `APPLY` and `FILTER`.
 
-use super::functions::{Function, convert_to_number, find_function, is_truthy};
+use super::functions::{Function, convert_to_number, find_function, find_math_function, is_truthy};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::cmp::Ordering;
@@ -15,6 +15,7 @@ pub(super) enum BoundExpression {
 #[derive(Clone, Copy)]
 pub(super) enum Operator {
     Arithmetic(fn(f64, f64) -> f64),
+    Math(fn(f64) -> f64),
     /// `==` if true, else `!=`.
     Equality(bool),
     Comparison(fn(Ordering) -> bool),
@@ -42,6 +43,7 @@ fn bind_operator(name: &str, argument_count: usize) -> Result<Operator, CommandE
         "||" | "&&" => (Logical(name == "||"), 2..=2),
         "case" => (Case, 3..=3),
         "exists" => (Exists, 1..=1),
+        _ if let Some(compute) = find_math_function(name) => (Math(compute), 1..=1),
         _ => find_function(name).map(|(function, counts)| (Call(function), counts))?,
     };
     if !counts.contains(&argument_count) {
@@ -97,6 +99,11 @@ impl BoundExpression {
                     convert_to_number(&evaluate(1)?)?,
                 );
                 return Ok(Value::Number(compute(left, right)));
+            }
+            Operator::Math(compute) => {
+                return Ok(Value::Number(
+                    evaluate(0)?.to_number().map_or(f64::NAN, compute),
+                ));
             }
             Operator::Call(function) => {
                 let values: SmallVec<[_; 4]> = (0..arguments.len())

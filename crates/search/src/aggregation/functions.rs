@@ -19,18 +19,28 @@ const MAX_TIME_FORMAT_BYTES: usize = 256;
 type FunctionResult = Result<Value, CommandError>;
 pub(super) type Function = fn(&[Value]) -> FunctionResult;
 
-/// Returns the function `name`, and the numbers of arguments that it takes.
+/// Returns the function `name` if it maps one number to another.
+pub(super) fn find_math_function(name: &str) -> Option<fn(f64) -> f64> {
+    Some(match name {
+        "abs" => f64::abs,
+        "ceil" => f64::ceil,
+        "floor" => f64::floor,
+        "sqrt" => f64::sqrt,
+        "exp" => libm::exp,
+        "log" => libm::log,
+        "log2" => libm::log2,
+        "minute" => |seconds| (seconds / 60.0).floor() * 60.0,
+        "hour" => |seconds| (seconds / 3600.0).floor() * 3600.0,
+        "day" => |seconds| (seconds / 86400.0).floor() * 86400.0,
+        _ => return None,
+    })
+}
+
+/// Returns any other function, and the numbers of arguments that it takes.
 #[rustfmt::skip]
 pub(super) fn find_function(name: &str) -> Result<(Function, RangeInclusive<usize>), CommandError> {
     let (function, counts): (Function, _) = match name {
         "!" => (|values| create_number(!is_truthy(&values[0])), 1..=1),
-        "abs" => (|values| map_number(values, f64::abs), 1..=1),
-        "ceil" => (|values| map_number(values, f64::ceil), 1..=1),
-        "floor" => (|values| map_number(values, f64::floor), 1..=1),
-        "sqrt" => (|values| map_number(values, f64::sqrt), 1..=1),
-        "exp" => (|values| map_number(values, libm::exp), 1..=1),
-        "log" => (|values| map_number(values, libm::log), 1..=1),
-        "log2" => (|values| map_number(values, libm::log2), 1..=1),
         "to_number" => (|values| create_number(convert_to_number(&values[0])?), 1..=1),
         "to_str" => (|values| Ok(Value::Text(convert_to_text(&values[0]))), 1..=1),
         "lower" => (|values| map_text(values, <[u8]>::to_ascii_lowercase), 1..=1),
@@ -41,9 +51,6 @@ pub(super) fn find_function(name: &str) -> Result<(Function, RangeInclusive<usiz
         "substr" => (take_substring, 3..=3),
         "split" => (split_text, 1..=3),
         "format" => (format_values, 1..=255),
-        "minute" => (|values| map_number(values, |seconds| (seconds / 60.0).floor() * 60.0), 1..=1),
-        "hour" => (|values| map_number(values, |seconds| (seconds / 3600.0).floor() * 3600.0), 1..=1),
-        "day" => (|values| map_number(values, |seconds| (seconds / 86400.0).floor() * 86400.0), 1..=1),
         "month" => (|values| map_time(values, |time| count_seconds(time.first_of_month().start_of_day())), 1..=1),
         "year" => (|values| map_time(values, |time| time.year().into()), 1..=1),
         "monthofyear" => (|values| map_time(values, |time| (time.month() - 1).into()), 1..=1),
@@ -109,10 +116,6 @@ fn get_optional_text<'a>(
 
 fn create_number(number: impl Into<f64>) -> FunctionResult {
     Ok(Value::Number(number.into()))
-}
-
-fn map_number(values: &[Value], compute: impl Fn(f64) -> f64) -> FunctionResult {
-    create_number(values[0].to_number().map_or(f64::NAN, compute))
 }
 
 fn map_text(values: &[Value], convert: fn(&[u8]) -> Vec<u8>) -> FunctionResult {

@@ -11,9 +11,9 @@ use vecgraft_state::cancellation::check_cancellation;
 const MAX_COMBINATION_COUNT: usize = 1 << 20;
 
 pub(super) struct GroupTable {
-    key_slot_indexes: Vec<usize>,
+    pub key_slot_indexes: Vec<usize>,
     /// Each function with the slot indexes of its inputs.
-    reducers: Vec<(ReducerFunction, Vec<usize>)>,
+    pub reducers: Vec<(ReducerFunction, Vec<usize>)>,
     hash_builder: DefaultHashBuilder,
     /// The hash of each group's key, and the group's index.
     group_indexes: HashTable<(u64, usize)>,
@@ -83,7 +83,7 @@ impl GroupTable {
 
     /// Returns the index of the group of `row`, and adds the group if it is new.
     #[inline]
-    fn open_group(
+    pub fn open_group(
         &mut self,
         row: &[Value],
         get_element_index: impl Fn(usize) -> usize,
@@ -131,6 +131,23 @@ impl GroupTable {
             },
         );
         memory.add_bytes(added_bytes.sum())
+    }
+
+    /// Adds one row to each of `group_indexes`, for one reducer. `numbers` has its inputs, if it takes
+    /// any. Returns the added memory.
+    pub fn reduce_numbers(
+        &mut self,
+        reducer_index: usize,
+        group_indexes: &[usize],
+        numbers: &[f64],
+    ) -> usize {
+        let (function, reducer_count) = (self.reducers[reducer_index].0, self.reducers.len());
+        let add_row = |(row_index, group_index): (usize, &usize)| {
+            let number = numbers.get(row_index).copied().unwrap_or(f64::NAN);
+            self.accumulators[group_index * reducer_count + reducer_index]
+                .add_number(function, number)
+        };
+        group_indexes.iter().enumerate().map(add_row).sum()
     }
 
     /// Returns the keys and the results of each group, in the order of the keys.

@@ -4,6 +4,7 @@
 //! the search in their order, which is equal on all nodes, one page at a time.
 
 mod arrange;
+mod batches;
 mod expression;
 mod functions;
 mod groups;

@@ -4,6 +4,7 @@
 //! those yield their own rows once the input has ended.
 
 use super::arrange::RowSorter;
+use super::batches::{GroupFinder, RowBatch, SlotColumn};
 use super::expression::BoundExpression;
 use super::functions::is_truthy;
 use super::groups::GroupTable;
@@ -11,6 +12,7 @@ use super::memory::PipelineMemory;
 use super::properties::{Input, Properties};
 use bytes::Bytes;
 use smallvec::SmallVec;
+use std::borrow::Cow;
 use std::ops::Range;
 use vecgraft_model::*;
 use vecgraft_state::cancellation::check_cancellation;
@@ -250,6 +252,39 @@ impl<'a> PipelineRun<'a> {
             }
         }
         self.write_row(row)
+    }
+
+    /// Like `push_rows` for each row of `batch`, which needs `accepts_unordered_rows`. Returns false, and
+    /// adds no row, if a step does not compute with numbers.
+    pub(super) fn push_batch(
+        &mut self,
+        mut batch: RowBatch,
+        finder: &mut GroupFinder,
+    ) -> Result<bool, CommandError> {
+        for (step, _) in &mut self.steps {
+            let (expression, slot_index) = match step {
+                Step::Apply {
+                    expression,
+                    slot_index,
+                } => (expression, Some(*slot_index)),
+                Step::Filter(expression) => (expression, None),
+                Step::Group(table) => return finder.add_batch(table, &batch, &mut self.memory),
+                Step::Limit(_) | Step::Sort(_) => break,
+            };
+            match (
+                batch.evaluate_expression(expression).map(Cow::into_owned),
+                slot_index,
+            ) {
+                (None, _) => break,
+                (Some(numbers), Some(slot_index)) => {
+                    batch.columns[slot_index] = SlotColumn::Numbers(numbers)
+                }
+                (Some(numbers), None) => {
+                    batch.retain_rows(&Vec::from_iter(numbers.iter().map(|&number| number != 0.0)))
+                }
+            }
+        }
+        Ok(false)
     }
 
     fn write_row(&mut self, row: &[Value]) -> Result<(), CommandError> {

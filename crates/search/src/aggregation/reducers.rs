@@ -60,6 +60,24 @@ impl Accumulator {
             }
     }
 
+    /// Like `add_rows` for one row whose input is `number`.
+    #[inline(always)]
+    pub fn add_number(&mut self, function: ReducerFunction, number: f64) -> usize {
+        match self {
+            Self::Count(count) => *count += 1,
+            Self::Extreme(extreme) if function == ReducerFunction::Minimum => {
+                *extreme = extreme.min(number)
+            }
+            Self::Extreme(extreme) => *extreme = extreme.max(number),
+            Self::Sum(sum, count) => {
+                sum.add(number);
+                *count += 1;
+            }
+            _ => return self.add_rows(function, &[0], &[Value::Number(number)], 1),
+        }
+        0
+    }
+
     /// Adds `row_count` copies of `row`, whose inputs are at `slot_indexes`. Returns the added memory.
     #[inline]
     pub fn add_rows(
@@ -72,16 +90,9 @@ impl Accumulator {
         let get_input = || &row[slot_indexes[0]];
         match (self, function) {
             (Self::Count(count), _) => *count += row_count,
-            (Self::Extreme(extreme), ReducerFunction::Minimum) => {
-                *extreme = extreme.min(get_input().to_number().unwrap_or(f64::NAN));
-            }
-            (Self::Extreme(extreme), _) => {
-                *extreme = extreme.max(get_input().to_number().unwrap_or(f64::NAN))
-            }
-            (Self::Sum(sum, count), _) => {
+            (accumulator @ (Self::Extreme(_) | Self::Sum(..)), _) => {
                 if let Some(number) = get_input().to_number() {
-                    (0..row_count).for_each(|_| sum.add(number));
-                    *count += row_count;
+                    (0..row_count).for_each(|_| _ = accumulator.add_number(function, number));
                 }
             }
             (Self::Numbers(numbers), _) => {

@@ -3,6 +3,7 @@
 //! It copies a batch of rows from each column, and then reads the undo log. A row that has changed since
 //! the position, or whose value is not cached, is read from its document at the position.
 
+use super::batches::{GroupFinder, RowBatch, SlotColumn};
 use super::pipeline::PipelineRun;
 use super::value_cache::{Dictionary, UNKNOWN_ID, ValueColumn, ValueId};
 use crate::changed_rows::RowChanges;
@@ -10,9 +11,11 @@ use crate::resolve::Proposal;
 use crate::view::{DOCUMENT_GROUP_SIZE, Partitions, SegmentId};
 use crate::{Collector, Interruption, Search};
 use bytes::Bytes;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use vecgraft_filter::{FilterIndex, IndexReader, decode_numeric_key, parse_numeric_key};
 use vecgraft_model::{CommandError, SearchResponse, Value};
+use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::document::Document;
 use vecgraft_state::pin::ReadError;
@@ -40,7 +43,7 @@ struct TextCells {
     cache: Option<Arc<ValueColumn>>,
     ids: Vec<ValueId>,
     /// The values of the rows with `UNKNOWN_ID`, in order.
-    uncached_values: Vec<Value>,
+    uncached_values: VecDeque<Value>,
 }
 
 pub(super) struct ColumnScan<'a, 'b> {
@@ -48,6 +51,9 @@ pub(super) struct ColumnScan<'a, 'b> {
     columns: Vec<Column>,
     /// If the only column has texts, the number of rows with each id, which the pipeline gets at the end.
     counts_by_id: Vec<u64>,
+    /// False once the pipeline has refused a `RowBatch`.
+    computes_with_numbers: bool,
+    group_finder: GroupFinder,
     row: Vec<Value>,
     charge: ReplyCharge,
 }
@@ -67,7 +73,7 @@ impl<'a, 'b> ColumnScan<'a, 'b> {
                         dictionary: Dictionary::open_dictionary(index.id, field_index),
                         cache: None,
                         ids: Vec::new(),
-                        uncached_values: Vec::new(),
+                        uncached_values: VecDeque::new(),
                     }),
                 },
             }
@@ -77,6 +83,8 @@ impl<'a, 'b> ColumnScan<'a, 'b> {
             run,
             columns,
             counts_by_id: Vec::new(),
+            computes_with_numbers: true,
+            group_finder: GroupFinder::default(),
             charge: ReplyCharge::default(),
         }
     }
@@ -99,14 +107,32 @@ impl<'a, 'b> ColumnScan<'a, 'b> {
                 self.run.push_rows(0, &mut self.row, 1)
             });
         }
-        let mut readers = Vec::from_iter(
-            self.columns
-                .iter_mut()
-                .map(|column| (column.slot_index, column.cells.take_values().into_iter())),
-        );
-        for _ in 0..row_count {
-            for (slot_index, values) in &mut readers {
-                self.row[*slot_index] = values.next().expect("a column has a value for each row");
+        // A row is complete if each of its numbers is present and each of its texts is cached.
+        let mut is_complete = vec![self.computes_with_numbers; row_count];
+        (self.columns.iter())
+            .for_each(|column| column.cells.clear_incomplete_flags(&mut is_complete));
+        if is_complete.contains(&true) {
+            let mut batch = RowBatch {
+                columns: vec![SlotColumn::Unset; self.row.len()],
+                row_count,
+            };
+            for column in &self.columns {
+                batch.columns[column.slot_index] = match &column.cells {
+                    Cells::Numbers(numbers) => SlotColumn::Numbers(numbers.clone()),
+                    Cells::Texts(cells) => SlotColumn::Texts(cells.ids.clone(), &cells.dictionary),
+                };
+            }
+            if is_complete.contains(&false) {
+                batch.retain_rows(&is_complete);
+            }
+            self.computes_with_numbers = self.run.push_batch(batch, &mut self.group_finder)?;
+        }
+        for row_index in
+            (0..row_count).filter(|&index| !(self.computes_with_numbers && is_complete[index]))
+        {
+            check_cancellation()?;
+            for column in &mut self.columns {
+                self.row[column.slot_index] = column.cells.take_value(row_index);
             }
             self.run.push_rows(0, &mut self.row, 1)?;
         }
@@ -126,6 +152,7 @@ impl<'a, 'b> ColumnScan<'a, 'b> {
         };
         for (id, &row_count) in self.counts_by_id.iter().enumerate() {
             if row_count > 0 && id as ValueId != UNKNOWN_ID {
+                check_cancellation()?;
                 self.row[*slot_index] = cells.dictionary.entries.read().values[id].clone();
                 self.run.push_rows(0, &mut self.row, row_count)?;
             }
@@ -135,29 +162,29 @@ impl<'a, 'b> ColumnScan<'a, 'b> {
 }
 
 impl Cells {
-    fn take_values(&mut self) -> Vec<Value> {
+    fn clear_incomplete_flags(&self, is_complete: &mut [bool]) {
+        let flags = is_complete.iter_mut();
         match self {
-            Self::Numbers(numbers) => {
-                let convert = |&number: &f64| {
-                    if number.is_nan() {
-                        Value::Missing
-                    } else {
-                        Value::Number(number)
-                    }
-                };
-                numbers.iter().map(convert).collect()
-            }
-            Self::Texts(cells) => {
-                let (entries, mut uncached_values) = (
-                    cells.dictionary.entries.read(),
-                    cells.uncached_values.drain(..),
-                );
-                let get_value = |&id: &ValueId| match id {
-                    UNKNOWN_ID => uncached_values.next().expect("each unknown id has a value"),
-                    _ => entries.values[id as usize].clone(),
-                };
-                cells.ids.iter().map(get_value).collect()
-            }
+            Self::Numbers(numbers) => flags
+                .zip(numbers)
+                .for_each(|(flag, number)| *flag &= !number.is_nan()),
+            Self::Texts(cells) => flags
+                .zip(&cells.ids)
+                .for_each(|(flag, &id)| *flag &= id != UNKNOWN_ID),
+        }
+    }
+
+    /// Call it in the order of the rows, and at least for each incomplete one.
+    fn take_value(&mut self, row_index: usize) -> Value {
+        match self {
+            Self::Numbers(numbers) if numbers[row_index].is_nan() => Value::Missing,
+            Self::Numbers(numbers) => Value::Number(numbers[row_index]),
+            Self::Texts(cells) => match cells.ids[row_index] {
+                UNKNOWN_ID => {
+                    (cells.uncached_values.pop_front()).expect("each unknown id has a value")
+                }
+                id => cells.dictionary.entries.read().values[id as usize].clone(),
+            },
         }
     }
 }
