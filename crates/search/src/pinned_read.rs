@@ -62,6 +62,8 @@ impl ExecuteReads for Store {
             let index = has_vector_clause.then(|| state.pin_index(&request.index_name));
             let (mut pin, index) = (state.pin_position(), index.flatten());
             drop(state);
+            // A transaction reports the position also if its search fails.
+            response.position = pin.position;
             search_at_pin(self, &mut pin, index.as_slice(), request, context, response)
         })
     }
