@@ -53,6 +53,14 @@ A deleted document's memory used to be free at once. A slot serves only its own 
 sweep that empties dropped tables moves its slots to a new table, and clears the old one behind it. At the memory limit 1/17 is enough.
 Moving the last slots into the holes would copy less, but could never shrink the labels and fingerprints.
 
+## Disk mode and old data
+
+Vector files have no readahead, and the planner is one thread. So it starts the reads of 128 transactions, or of a sweep's next 128 slots,
+before it loads the first. Backfills and evacuations go in the order of the slots, which makes theirs sequential.
+
+Documents of formats 1 to 3 are valid as they are, and any write packs them. Leaving it at that would have kept a cold catalog in the first
+stage for good, so a flag in the converted catalog starts one pass of the sweep.
+
 ## What failed
 
 - Creating a table held the publish lock for the whole record, because labels were set through the old list of tables. With payload any

@@ -1,7 +1,9 @@
 """Unindexed fields on replicas that lack them, under writes and while their holders fail."""
 
 import random
+import shutil
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 import redis
@@ -183,3 +185,22 @@ def test_keep_payload_out_of_memory(cluster, primary, storage):
     used_bytes = [int(node.get_info("memory")["used_memory"]) for node in (primary, replica)]
     assert used_bytes[0] - used_bytes[1] > KEY_COUNT * PAYLOAD_BYTES
     assert read_all_hashes(replica) == read_all_hashes(primary)
+
+
+@pytest.mark.parametrize("storage", ["memory", "disk"])
+def test_move_the_fields_of_a_version_3_directory_into_payload_tables(cluster, tmp_path, storage):
+    """Version 0.3.0 wrote the first 200 documents before its checkpoint, and the rest after it."""
+    shutil.unpack_archive(Path(__file__).parent / "payload-version-3.zip", tmp_path)
+    primary = cluster.create_node(data_dir=tmp_path / "data", vector_storage=storage)
+    cluster.wait_for_primary([primary.start()])
+    replica = cluster.start_replica(primary, vector_storage="remote").wait_until_serving()
+    wait_until(lambda: int(replica.get_info("memory")["used_memory"]) < 300 * 4000, "the upgrade")
+    primary.execute("SAVE")
+    wait_for_convergence([primary.restart().wait_until_serving(), replica])
+    for node in (primary, replica):
+        for key in range(300):
+            field_count = 1 if key % 2 else 40
+            value = b"%04d" % key * (2500 // field_count)
+            items = [item for index in range(field_count) for item in (b"f%d" % index, value)]
+            assert node.execute("HGETALL", f"p:{key}") == [*items, b"price", b"%d" % key]
+        assert node.execute("FT.SEARCH", "i", "@price:[7 7]", "NOCONTENT") == [1, b"p:7"]

@@ -103,17 +103,22 @@ fn find_rewritten_document<'a>(
     let document = state
         .keyspace
         .get_document(table.get_label(NodeId(slot))?)?;
+    (evacuates || is_rewritten(document, table)).then_some(document)
+}
+
+/// Returns whether `document` leaves `table` although that is not evacuated.
+fn is_rewritten(document: Document, table: &Table) -> bool {
     let is_copy = |(_, value)| match value {
         FieldValue::Inline(_) => false,
         FieldValue::Vector(references) => {
             references.count() > 1 && { references }.any(|other| other.table_id == table.id)
         }
     };
-    let has_payload = || (document.get_payload_references()).any(|own| own.table_id == table.id);
-    (evacuates || has_payload() || document.get_fields().any(is_copy)).then_some(document)
+    (document.get_payload_references()).any(|own| own.table_id == table.id)
+        || document.get_fields().any(is_copy)
 }
 
-fn estimate_rewrite(document: Document) -> Charge {
+pub(crate) fn estimate_rewrite(document: Document) -> Charge {
     Charge {
         record_bytes: document.count_whole_bytes(),
         stored_bytes: document.count_whole_bytes(),
@@ -158,6 +163,9 @@ impl<'a> BatchPlan<'a> {
                 return slot;
             }
             step.count_scanned_slot();
+            self.prefetch_swept_payloads(table, slot, |document| {
+                evacuates || is_rewritten(*document, table)
+            });
             let Some(stored) = find_rewritten_document(state, table, slot, evacuates) else {
                 continue;
             };

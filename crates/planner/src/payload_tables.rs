@@ -164,11 +164,14 @@ pub(crate) fn is_sparse(
     table: &Table,
     get_memory: impl FnOnce() -> MemoryUse,
 ) -> bool {
-    let used_count = state.keyspace.count_references(table.id);
-    let free_count = table.get_slot_count().saturating_sub(used_count);
     let wastes_space = |slot_count: u32| {
         u64::from(slot_count) * table.vectors.get_vector_bytes() as u64 >= MIN_UNUSED_BYTES
     };
+    if !wastes_space(table.get_slot_count()) {
+        return false;
+    }
+    let used_count = state.keyspace.count_references(table.id);
+    let free_count = table.get_slot_count().saturating_sub(used_count);
     if !wastes_space(free_count) || free_count < used_count / LIMITED_SLOTS_PER_FREE_SLOT {
         return false;
     }

@@ -11,6 +11,7 @@ use crate::charge::Charge;
 use crate::conform::{Writer, conform_document};
 use crate::dropped_tables::TableCursors;
 use crate::memory::exceeds_text_limit;
+use crate::payload_upgrade::can_upgrade_payload;
 use crate::{BatchPlan, MemoryUse};
 use std::collections::{BTreeSet, VecDeque};
 use vecgraft_model::NodeId;
@@ -28,6 +29,8 @@ const MAX_STARTED_BACKFILL_COUNT: usize = 8;
 pub struct Sweep {
     deletion: Option<Pass>,
     tables: TableCursors,
+    /// The next document of `payload_upgrade`.
+    upgrade_address: SlotAddress,
     /// In the order of their next steps.
     backfills: VecDeque<Backfill>,
     /// Whether a backfill precedes the other passes in the next step.
@@ -102,6 +105,7 @@ impl Sweep {
     ) -> bool {
         let catalog = &*state.catalog;
         !catalog.deletions.is_empty()
+            || can_upgrade_payload(catalog, &measure_memory)
             || self.tables.has_pending_work(state, &measure_memory)
             || (catalog
                 .indexes
@@ -201,6 +205,14 @@ fn identify_document(
     (catalog.version, document.get_catalog_version(), byte_count)
 }
 
+/// Returns whether the payload of `document` may have a field of an index that it is to join.
+fn needs_payload_to_conform(document: Document, catalog: &Catalog) -> bool {
+    document.get_catalog_version() < catalog.version
+        && (catalog.list_matching_indexes(document.get_key()))
+            .flat_map(|index| &index.definition.fields)
+            .any(|field| document.may_have_in_payload(&field.identifier))
+}
+
 impl<'a> BatchPlan<'a> {
     pub(crate) fn begin_step(&self, has_clients: bool) -> Step {
         Step {
@@ -245,6 +257,7 @@ impl<'a> BatchPlan<'a> {
         if !is_backfill_first {
             self.backfill_indexes(sweep, step);
         }
+        self.upgrade_payload(&mut sweep.upgrade_address, step);
         sweep.is_backfill_first = !is_backfill_first;
     }
 
@@ -345,7 +358,7 @@ impl<'a> BatchPlan<'a> {
         sweep.backfills.push_back(backfill);
     }
 
-    /// Like [`Self::sweep_slots`], for the documents that have a vector in a dropped table.
+    /// Like [`Self::sweep_slots`], for the documents that have a slot in a table without an index.
     fn sweep_dropped_tables(
         &mut self,
         backfill: &mut Backfill,
@@ -358,6 +371,9 @@ impl<'a> BatchPlan<'a> {
                 continue;
             }
             for slot in first_slot * u32::from(table.id.0 == first_id)..table.get_slot_count() {
+                self.prefetch_swept_payloads(table, slot, |&document| {
+                    needs_payload_to_conform(document, &self.overlay.catalog)
+                });
                 let label = table.get_label(NodeId(slot));
                 if !self.has_step_capacity(step)
                     || (label.and_then(|id| state.keyspace.get_document(id)))
@@ -377,7 +393,7 @@ impl<'a> BatchPlan<'a> {
 
     /// Calls `visit` with one stored document after another, until it returns false for one, at which
     /// the next step starts. It skips tombstones. Returns true at the end of the keyspace.
-    fn sweep_slots(
+    pub(crate) fn sweep_slots(
         &mut self,
         next_address: &mut SlotAddress,
         step: &mut Step,

@@ -2,6 +2,7 @@
 //!
 //! As in Redis, a command with bad input fails alone. A resource limit fails the whole transaction.
 
+use crate::payload_prefetch::PAYLOAD_PREFETCH_COUNT;
 use crate::record_size::{MAX_BATCH_BYTES, check_record_bytes};
 use crate::{BatchPlan, PlanError, refuse_transaction};
 use bytes::Bytes;
@@ -26,6 +27,10 @@ impl<'a> BatchPlan<'a> {
         for (index, transaction) in transactions.iter().enumerate() {
             if index > 0 && (self.is_full() || self.reply_bytes >= MAX_BATCH_BYTES) {
                 break;
+            }
+            if index % PAYLOAD_PREFETCH_COUNT == 0 {
+                let end = transactions.len().min(index + PAYLOAD_PREFETCH_COUNT);
+                self.prefetch_written_payloads(&transactions[index..end]);
             }
             if index % PREFETCH_GROUP_SIZE == 0 {
                 let group = transactions[index..].iter().take(PREFETCH_GROUP_SIZE);

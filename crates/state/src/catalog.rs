@@ -41,6 +41,8 @@ pub struct Catalog {
     pub backfilled_ids: Vec<IndexId>,
     /// The tables without an index that take new [payload](crate::payload), one for each slot size.
     pub payload_table_ids: Vec<TableId>,
+    /// True until the sweep has passed the documents of formats 1 to 3, whose fields are all resident.
+    pub has_resident_payload: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -138,6 +140,13 @@ impl Catalog {
             }
         };
         names.iter().any(may_hold)
+    }
+
+    /// Returns whether an index that has a prefix of `key` names the hash field `name`.
+    #[inline]
+    pub fn is_field_indexed(&self, key: &[u8], name: &[u8]) -> bool {
+        (self.list_matching_indexes(key))
+            .any(|index| (index.definition.fields.iter()).any(|field| field.identifier == name))
     }
 
     /// Returns false if no document has payload, or a vector of a dropped index.

@@ -239,6 +239,13 @@ impl<'a> Document<'a> {
         PayloadLayout::split_layout(self.get_header().fields.take_layout()?)
     }
 
+    /// Returns false if the document has no field `name`, or a resident one.
+    #[inline]
+    pub fn may_have_in_payload(self, name: &[u8]) -> bool {
+        (self.get_payload()).is_some_and(|layout| layout.may_contain(name))
+            && self.find_field(name).is_none()
+    }
+
     /// Returns the size of the document and of the fields in its payload.
     pub fn count_whole_bytes(self) -> usize {
         self.0.len() + (self.get_payload()).map_or(0, PayloadLayout::count_field_bytes)

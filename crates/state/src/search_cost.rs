@@ -10,7 +10,9 @@ use crate::store::State;
 use crate::table::Table;
 use vecgraft_filter::{FilterIndex, find_field_index};
 use vecgraft_graph::{EXPANSION_BYTE_COUNT, SearchQuery};
-use vecgraft_model::{Filter, KnnClause, SearchRequest, VectorAlgorithm};
+use vecgraft_model::{
+    Filter, IndexDefinition, KnnClause, Projection, SearchRequest, VectorAlgorithm,
+};
 
 /// A scan of at most this many nodes skips the codes: re-ranking would read a tenth of the vectors.
 pub const MAX_EXACT_NODE_COUNT: usize = 256;
@@ -69,7 +71,11 @@ impl Store {
         };
         let index = &state.catalog.indexes[index_number];
         let mut tables = (index.table_ids.iter().flatten()).filter_map(|&id| state.find_table(id));
-        if tables.any(|table| !table.vectors.is_resident()) {
+        if tables.any(|table| !table.vectors.is_resident())
+            || (self.options.vector_storage.is_disk()
+                && state.catalog.has_unindexed_tables()
+                && may_return_payload(&index.definition, request))
+        {
             return true;
         }
         let byte_count = if let (Some(knn), Filter::All) = (&request.knn, &request.filter)
@@ -92,6 +98,26 @@ impl Store {
             document_count * DOCUMENT_BYTES + term_count * TERM_BYTES
         };
         byte_count > EXPENSIVE_BYTE_COUNT
+    }
+}
+
+/// A name that is neither in the schema nor that of the distance counts as payload.
+fn may_return_payload(definition: &IndexDefinition, request: &SearchRequest) -> bool {
+    let score_name = request
+        .knn
+        .as_ref()
+        .and_then(|knn| knn.score_field.as_ref());
+    let is_unindexed = |name| {
+        Some(name) != score_name
+            && definition
+                .fields
+                .iter()
+                .all(|field| field.attribute != name)
+    };
+    match &request.projection {
+        Projection::KeysOnly => false,
+        Projection::AllFields => true,
+        Projection::Fields(fields) => fields.iter().any(|field| is_unindexed(&field.name)),
     }
 }
 

@@ -74,6 +74,7 @@ impl From<Catalog> for catalog::Catalog {
             expired_times: Default::default(),
             backfilled_ids: Vec::new(),
             payload_table_ids: Vec::new(),
+            has_resident_payload: true,
         }
     }
 }

@@ -65,6 +65,7 @@ impl From<Catalog> for catalog::Catalog {
             expired_times: old.expired_times,
             backfilled_ids: old.backfilled_ids,
             payload_table_ids: Vec::new(),
+            has_resident_payload: true,
         }
     }
 }

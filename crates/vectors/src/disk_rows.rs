@@ -131,7 +131,7 @@ impl DiskRows {
     }
 
     /// Starts one read for each ascending run of nearby `slots`, so that a scan reads sequentially.
-    fn prefetch_slots(&self, file: &BlockFile, slots: impl Iterator<Item = NodeId>) {
+    pub fn prefetch_slots(&self, file: &BlockFile, slots: impl Iterator<Item = NodeId>) {
         let mut offsets = (slots.map(|slot| self.layout.get_slot_offset(slot.0))).peekable();
         let vector_bytes = self.layout.vector_bytes as u64;
         while let Some(start) = offsets.next() {

@@ -226,6 +226,15 @@ impl VectorTable {
         }
     }
 
+    /// Starts reading the ascending `slots` into the page cache. It does nothing in memory mode.
+    pub fn prefetch_from_disk(&self, slots: impl Iterator<Item = NodeId>) {
+        if let Rows::Disk(rows) = &self.rows
+            && let Some(file) = rows.buffer.file.get_file()
+        {
+            rows.prefetch_slots(file, slots);
+        }
+    }
+
     /// Copies one vector to `buffer`.
     pub fn read_vector<'a>(
         &self,

@@ -34,11 +34,10 @@ impl PayloadSelection<'_> {
     /// Returns whether the payload of `document` may have a selected field.
     #[inline]
     pub fn needs_payload(self, document: Document) -> bool {
-        document.get_payload().is_some_and(|layout| match self {
-            Self::Fields(names) => (names.iter())
-                .any(|name| layout.may_contain(name) && document.find_field(name).is_none()),
-            Self::AllFields | Self::AllNames => true,
-        })
+        match self {
+            Self::Fields(names) => names.iter().any(|name| document.may_have_in_payload(name)),
+            Self::AllFields | Self::AllNames => document.get_payload().is_some(),
+        }
     }
 }
 
