@@ -19,7 +19,7 @@ pub use nodes::{
 };
 pub use reads::{
     BatchEnd, BatchReply, ForwardedRead, LinkPool, ReadBatch, ReadHost, ReadLink, ReplySender,
-    serve_reads,
+    get_role_cost, serve_reads,
 };
 pub use request::{EncodedRequest, EncodedResult, RequestOutcome};
 pub use writes::{

@@ -39,6 +39,8 @@ pub struct Target {
     pub thread_count: u32,
     /// The search work that it is offered, divided by its cores.
     pub utilization: f32,
+    /// How long a search would wait there.
+    pub queue_delay: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -22,5 +22,5 @@ pub use client::{EXCLUDED_RANK, Holder, HolderClient};
 pub use messages::{ReaderStatus, Refusal};
 pub use recent_versions::{ReadHorizon, RecentVersions};
 pub use server::{HolderHost, HolderServer};
-pub use suspension::SuspendableJob;
+pub use suspension::{JobStack, SuspendableJob, pause_job};
 pub use vecgraft_state::holders::{VectorHolders, VectorRequest};

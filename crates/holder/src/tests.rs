@@ -2,7 +2,8 @@
 
 use crate::messages::{ReplyBatch, Request, RequestBatch};
 use crate::{
-    EXCLUDED_RANK, Holder, HolderClient, Refusal, SuspendableJob, VectorHolders, VectorRequest,
+    EXCLUDED_RANK, Holder, HolderClient, JobStack, Refusal, SuspendableJob, VectorHolders,
+    VectorRequest,
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -198,10 +199,7 @@ async fn suspend_and_cancel_reads_on_one_thread() {
     let fixture = tokio::task::spawn_blocking(|| Fixture::new(&[Behavior::Answer]));
     let fixture: &Fixture = Box::leak(Box::new(fixture.await.unwrap()));
     let start_job = |log_index| {
-        SuspendableJob::new(move || {
-            [log_index, log_index + 1].map(|index| fixture.send_request(index))
-        })
-        .unwrap()
+        run_job(move || [log_index, log_index + 1].map(|index| fixture.send_request(index)))
     };
     // The first round uses the shared link, and the second one this thread's.
     for connection_count in [1, 2] {
@@ -218,11 +216,15 @@ async fn suspend_and_cancel_reads_on_one_thread() {
 
     fixture.behaviors.lock().fill(Behavior::StaySilent);
     let (sender, results) = std::sync::mpsc::channel();
-    let job = SuspendableJob::new(move || {
-        (0..2).for_each(|_| sender.send(fixture.send_request(1)).unwrap())
-    });
-    let result = tokio::time::timeout(Duration::ZERO, job.unwrap()).await;
+    let job = run_job(move || (0..2).for_each(|_| sender.send(fixture.send_request(1)).unwrap()));
+    let result = tokio::time::timeout(Duration::ZERO, job).await;
     assert!(result.is_err());
     let expected = Err("the read was cancelled".to_owned());
     assert_eq!(Vec::from_iter(results), [expected.clone(), expected]);
+}
+
+async fn run_job<Output: 'static>(job: impl FnOnce() -> Output + 'static) -> Output {
+    let mut job = SuspendableJob::new(JobStack::take_spare().unwrap(), job);
+    let output = std::future::poll_fn(|context| job.poll_until_pause(context)).await;
+    output.expect("the job does not pause")
 }

@@ -4,6 +4,7 @@
 //! between threads and nodes.
 
 mod aggregation;
+pub mod cancellation;
 mod command;
 mod error;
 mod geo;

@@ -62,9 +62,6 @@ const SPARE_GROWTH_FACTOR: usize = 4;
 /// Per-thread scratch memory.
 #[derive(Default)]
 pub struct SearchContext {
-    /// Whether an unfiltered traversal that turns out to be long fails with `LOADING`. An event loop
-    /// sets it, and repeats such a search on a pool thread.
-    pub rejects_long_search: bool,
     /// Whether a filtered `KNN` search scans its matches instead of traversing, as a ground truth.
     pub scans_matches: bool,
     /// Replaces the calibration of `KNN` searches, which are then not sampled.

@@ -6,7 +6,7 @@ use crate::resolve::Proposal;
 use crate::source::ClauseSource;
 use crate::{Hit, Interruption, Search, SearchContext};
 use vecgraft_graph::{Graph, Neighbor, SearchQuery};
-use vecgraft_model::{CommandError, Filter, KnnClause};
+use vecgraft_model::{Filter, KnnClause};
 use vecgraft_state::effort::{SearchKind, plan_traversal};
 
 /// Above this many slots per live node, listing the documents is cheaper than reading all labels.
@@ -143,12 +143,7 @@ impl Search<'_> {
                 &mut *self.context,
             );
             let scratch = &mut context.graph_scratch;
-            neighbors.extend_from_slice(match context.rejects_long_search {
-                true => (graph.try_short_search(traversal, &source, scratch)).ok_or_else(|| {
-                    CommandError::Loading("the search is too long for an event loop".into())
-                })?,
-                false => graph.search(traversal, &source, scratch),
-            });
+            neighbors.extend_from_slice(graph.search(traversal, &source, scratch));
             source.check_reads()?;
             if neighbors.len() >= result_count {
                 return Ok(());

@@ -4,7 +4,6 @@
 //! This crate does no I/O except through `vecgraft-vectors`, and all of its calls block.
 
 pub mod apply;
-pub mod cancellation;
 pub mod catalog;
 pub mod decoded_document;
 pub mod document;
@@ -49,4 +48,5 @@ pub use apply::{ApplyError, ApplyOutcome};
 pub use local_graph::Rebuild;
 pub use scrub::MemoryDamage;
 pub use store::{CreateError, Store, StoreOptions};
+pub use vecgraft_model::cancellation;
 pub use verify::Damage;

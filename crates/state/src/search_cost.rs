@@ -10,9 +10,7 @@ use crate::store::State;
 use crate::table::Table;
 use vecgraft_filter::{FilterIndex, find_field_index};
 use vecgraft_graph::{EXPANSION_BYTE_COUNT, SearchQuery};
-use vecgraft_model::{
-    Filter, IndexDefinition, KnnClause, Projection, SearchRequest, VectorAlgorithm,
-};
+use vecgraft_model::{IndexDefinition, KnnClause, Projection, SearchRequest, VectorAlgorithm};
 
 /// A scan of at most this many nodes skips the codes: re-ranking would read a tenth of the vectors.
 pub const MAX_EXACT_NODE_COUNT: usize = 256;
@@ -33,7 +31,7 @@ const BEAM_ENTRY_COST_PER_DIMENSION: f64 = 37.5;
 const EXPENSIVE_BYTE_COUNT: u64 = 8 << 20;
 /// Approximate bytes read and written per returned hit.
 const HIT_BYTES: u64 = 8 << 10;
-/// Approximate bytes read by any search but an unfiltered KNN, per document of the index.
+/// Approximate bytes read by any search but a KNN, per document of the index.
 const DOCUMENT_BYTES: u64 = 512;
 /// The same per term of the filter: the bitmap of one segment.
 const TERM_BYTES: u64 = 32 << 10;
@@ -59,7 +57,8 @@ pub fn is_traversal_useful(table: &Table, live_count: u32, beam_width: f64) -> b
 }
 
 impl Store {
-    /// Returns whether `request` may wait for the disk or take long enough to delay an event loop.
+    /// Returns whether `request` may wait for the disk or is likely to be long. A `KNN` search is not long just
+    /// because it has a filter.
     pub fn is_expensive_search(&self, request: &SearchRequest) -> bool {
         // A phrase is checked against the text of each candidate, which can have any length.
         if request.filter.may_have_phrase() {
@@ -78,8 +77,9 @@ impl Store {
         {
             return true;
         }
-        let byte_count = if let (Some(knn), Filter::All) = (&request.knn, &request.filter)
-            && !state.has_expired_members(index.id)
+        let term_count = request.filter.count_terms() as u64;
+        let byte_count = if let Some(knn) = &request.knn
+            && !request.filter.has_vector_range()
             && let Ok(field_index) = find_field_index(&index.definition, &knn.attribute)
             && let Some(table) = index.table_ids[field_index].and_then(|id| state.find_table(id))
         {
@@ -90,14 +90,13 @@ impl Store {
                 .filter_map(|&table_id| keyspace.node_filters.find_filter(table_id));
             let slot_filters =
                 (keyspace.stripes.iter()).filter_map(|stripe| stripe.find_slot_filter(index.id));
-            let term_count = request.filter.count_terms() as u64;
             let document_count: u64 = node_filters
                 .chain(slot_filters)
                 .map(FilterIndex::get_document_count)
                 .sum();
-            document_count * DOCUMENT_BYTES + term_count * TERM_BYTES
+            document_count * DOCUMENT_BYTES
         };
-        byte_count > EXPENSIVE_BYTE_COUNT
+        byte_count + term_count * TERM_BYTES > EXPENSIVE_BYTE_COUNT
     }
 }
 

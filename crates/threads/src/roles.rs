@@ -19,9 +19,10 @@ pub const APPLIER: Role = Role("applier", Commit, PerWorkers(1));
 /// Exchanges exact distances and vectors with other nodes, on half of the cores and at most 8. A
 /// request costs a fraction of a search and lets another node finish one, so it preempts searches.
 pub const HOLDER: Role = Role("holder", Commit, PerCore(|n| n.div_ceil(2).min(8)));
+/// The stream and the topology. Two threads, so that one can block in the log. A forwarded search waits
+/// for the lag of both of its nodes.
+pub const REPLICATION: Role = Role("replication", Commit, Fixed(2));
 
-/// The stream and the topology. Two threads, so that one can block in the log.
-pub const REPLICATION: Role = Role("replication", Normal, Fixed(2));
 /// The global rayon pool, for the parallel work of threads without a pool of their own.
 pub const WORKER: Role = Role("worker", Normal, PerWorkers(1));
 /// Neighbor searches for the next batch.

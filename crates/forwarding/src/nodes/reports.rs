@@ -27,6 +27,7 @@ pub struct NodeReport {
     pub accepts_reads: bool,
     pub thread_count: u32,
     pub utilization: f32,
+    pub queue_delay: Duration,
 }
 
 impl NodeReport {
@@ -52,6 +53,7 @@ impl NodeReport {
             position: self.position,
             thread_count: self.thread_count.max(1),
             utilization: self.utilization,
+            queue_delay: self.queue_delay,
         })
     }
 }

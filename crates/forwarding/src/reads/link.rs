@@ -89,7 +89,11 @@ impl ReadLink {
     }
 
     pub(super) fn update_target(&self, target: &Target) {
-        self.shared.state.lock().estimator.update_target(target);
+        self.shared
+            .state
+            .lock()
+            .estimator
+            .update_target(target, Instant::now());
     }
 
     pub(super) fn is_connected(&self) -> bool {
@@ -180,7 +184,7 @@ impl SharedState {
             let Err(error) = async {
                 let kind = LinkKind::Reads(target.identity);
                 let connection = open_link(&transport, address, kind).await?;
-                self.state.lock().silence = Some(SilenceDetector::new(connection.get_round_trip()));
+                self.record_connection(connection.get_round_trip());
                 let (reader, writer) = connection.split();
                 let progress = reader.watch_progress();
                 let result = tokio::select! {
@@ -196,6 +200,12 @@ impl SharedState {
             self.fail_batches();
             sleep(RECONNECT_DELAY).await;
         }
+    }
+
+    fn record_connection(&self, round_trip: Duration) {
+        let mut state = self.state.lock();
+        state.silence = Some(SilenceDetector::new(round_trip));
+        state.estimator.record_round_trip(round_trip);
     }
 
     fn fail_batches(&self) {
@@ -230,7 +240,9 @@ impl SharedState {
             silence.record_input();
             for (batch_id, reply) in replies {
                 state.estimator.record_position(reply.position);
+                state.estimator.record_queue_delay(reply.queue_delay, now);
                 if let Some((sent, waker)) = state.pending_batches.remove(&batch_id) {
+                    state.estimator.record_round_trip(now - sent.send_time);
                     silence.record_round_trip(now - sent.send_time);
                     // A quick refusal must not make an overloaded node look fast.
                     let end_time = now + reply.get_refusal_cost();

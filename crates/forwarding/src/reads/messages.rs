@@ -53,6 +53,8 @@ pub struct BatchReply {
     pub position: Position,
     /// The time for which the batch waited for a `min_position`.
     pub position_wait: Duration,
+    /// How long a further search would wait on the node.
+    pub queue_delay: Duration,
     /// A read has waited for an index or a holder, or the router for a node. Its client may have left.
     pub has_waited_for_data: bool,
 }

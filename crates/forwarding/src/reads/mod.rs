@@ -14,4 +14,5 @@ mod silence;
 pub use link::ReadLink;
 pub use messages::{BatchEnd, BatchReply, ForwardedRead, ReadBatch};
 pub use pool::LinkPool;
+pub use selection::get_role_cost;
 pub use server::{ReadHost, ReplySender, serve_reads};

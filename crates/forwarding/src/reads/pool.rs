@@ -4,7 +4,7 @@ use super::link::{Attempt, AttemptState, ReadLink};
 use super::messages::{BatchEnd, BatchReply, ReadBatch};
 use super::retry::RetryPolicy;
 use super::selection::{CostEstimator, select_cheapest};
-use crate::{NodeIdentity, Routes, Target};
+use crate::{NodeIdentity, Routes};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use std::future::poll_fn;
@@ -75,16 +75,17 @@ impl LinkPool {
             || (self.links.lock().iter()).any(|link| link.is_open_and_silent())
     }
 
-    /// Returns the cheapest link among those whose cost is below `get_max_cost` of their target.
+    /// Returns the cheapest link among those on which a search would wait less than `max_wait`.
     pub fn select_link_below(
         &self,
         min_position: Position,
-        get_max_cost: impl Fn(&Target) -> Duration,
+        max_wait: Duration,
+        search_time: Duration,
     ) -> Option<Arc<ReadLink>> {
         let now = Instant::now();
         let get_cost = |estimator: &CostEstimator| {
-            let max_cost = get_max_cost(&estimator.target).as_secs_f32();
-            Some(estimator.estimate_cost(min_position, now)).filter(|cost| *cost < max_cost)
+            (estimator.estimate_wait(search_time, now) < max_wait)
+                .then(|| estimator.estimate_cost(min_position, now))
         };
         self.select_link(get_cost, &[])
     }

@@ -19,6 +19,9 @@ const MIN_SAMPLE_LIMIT: Duration = Duration::from_millis(2);
 const HALF_LIFE: Duration = Duration::from_millis(100);
 /// No read is faster. It makes the reads in flight count on a node without recent samples.
 const MIN_LATENCY: Duration = Duration::from_micros(100);
+/// Nodes with similar queues thus spend no time on forwarding to one another.
+const REPORTED_WAIT_FACTOR: u32 = 2;
+const SPARE_UTILIZATION: f32 = 0.9;
 
 #[derive(Clone, Copy)]
 struct DecayingAverage {
@@ -52,6 +55,19 @@ pub(super) struct CostEstimator {
     latency: DecayingAverage,
     /// Of the batches that needed a position which the node was not known to have.
     position_wait: DecayingAverage,
+    /// When the node reported `target.queue_delay`.
+    queue_delay_time: Instant,
+    /// The least that a handshake or a batch has taken.
+    round_trip: Duration,
+}
+
+/// Returns what is added to the cost of a read on a node with `role`.
+pub fn get_role_cost(role: NodeRole) -> Duration {
+    match role {
+        NodeRole::ReadReplica => Duration::ZERO,
+        NodeRole::Voter => FOLLOWER_COST,
+        NodeRole::Primary => PRIMARY_COST,
+    }
 }
 
 /// What the estimator needs to know of a batch when its reply arrives.
@@ -74,13 +90,43 @@ impl CostEstimator {
             progress_time: now,
             latency: average,
             position_wait: average,
+            queue_delay_time: now,
+            round_trip: Duration::MAX,
         }
     }
 
-    pub fn update_target(&mut self, target: &Target) {
+    pub fn update_target(&mut self, target: &Target, now: Instant) {
         let position = self.target.position;
         self.target.clone_from(target);
         self.record_position(position);
+        self.queue_delay_time = now;
+    }
+
+    pub fn record_queue_delay(&mut self, queue_delay: Duration, now: Instant) {
+        (self.target.queue_delay, self.queue_delay_time) = (queue_delay, now);
+    }
+
+    pub fn record_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = self.round_trip.min(round_trip);
+    }
+
+    /// Returns how long a search would wait for the node, if each takes `search_time`.
+    ///
+    /// A busy sender compares it with its own queue. It cannot use the latency, which includes that queue.
+    pub fn estimate_wait(&self, search_time: Duration, now: Instant) -> Duration {
+        // The node works off its queue in the share of its time that new searches leave.
+        let idle_share = (1.0 - self.target.utilization).max(0.0);
+        let drained_time = (now - self.queue_delay_time).mul_f32(idle_share);
+        let reported_wait = self.target.queue_delay.saturating_sub(drained_time);
+        // Most reads in flight to a node with spare capacity have been answered, and wait for this sender.
+        let queue_length = match self.target.utilization < SPARE_UTILIZATION {
+            true => 0,
+            false => self.in_flight_read_count as u32 / self.target.thread_count,
+        };
+        (REPORTED_WAIT_FACTOR * reported_wait)
+            .max(search_time * queue_length)
+            .saturating_add(self.round_trip)
+            .saturating_add(get_role_cost(self.target.role))
     }
 
     pub fn record_position(&mut self, position: Position) {
@@ -101,17 +147,12 @@ impl CostEstimator {
             _ => (self.latency.seconds).max((now - self.progress_time).as_secs_f32()),
         };
         let queue_length = self.in_flight_read_count as f32 / self.target.thread_count as f32;
-        let role_cost = match self.target.role {
-            NodeRole::ReadReplica => Duration::ZERO,
-            NodeRole::Voter => FOLLOWER_COST,
-            NodeRole::Primary => PRIMARY_COST,
-        };
         let position_wait = match self.may_lack_position(min_position) {
             true => self.position_wait.get_decayed_seconds(now),
             false => 0.0,
         };
         latency.max(MIN_LATENCY.as_secs_f32()) * (1.0 + queue_length)
-            + role_cost.as_secs_f32()
+            + get_role_cost(self.target.role).as_secs_f32()
             + position_wait
     }
 
@@ -253,6 +294,33 @@ mod tests {
             assert!(shares[2] > 0.15, "seed {seed}: {shares:?}");
             assert!(latency < 50 * SEARCH_TIME, "seed {seed}: {latency:?}");
         }
+    }
+
+    #[test]
+    fn estimate_the_wait_from_the_reported_queue_and_the_reads_in_flight() {
+        let (now, millisecond) = (Instant::now(), Duration::from_millis(1));
+        let target = Target {
+            thread_count: 4,
+            utilization: 0.5,
+            ..Target::default()
+        };
+        let mut estimator = CostEstimator::new(target, now);
+        estimator.record_round_trip(millisecond);
+        estimator.record_queue_delay(10 * millisecond, now);
+        let estimate_ms = |estimator: &CostEstimator, age_ms| {
+            let wait = estimator.estimate_wait(millisecond, now + age_ms * millisecond);
+            (wait.as_secs_f32() * 1e3).round()
+        };
+        assert_eq!(
+            [0, 10, 30].map(|age_ms| estimate_ms(&estimator, age_ms)),
+            [21.0, 11.0, 1.0]
+        );
+        estimator.start_batch(14, Position(0), now);
+        assert_eq!(estimate_ms(&estimator, 30), 1.0);
+        estimator.target.utilization = 1.0;
+        assert_eq!(estimate_ms(&estimator, 30), 21.0);
+        estimator.record_queue_delay(Duration::ZERO, now);
+        assert_eq!(estimate_ms(&estimator, 30), 4.0);
     }
 
     #[test]

@@ -6,6 +6,7 @@ use crate::search::RowReader;
 use vecgraft_distance::{
     DistancePredictions, MAX_SELECTION_LENGTH, find_values_below, run_vectorized,
 };
+use vecgraft_model::cancellation::check_cancellation;
 
 /// Nodes that are requested together, one block before they are measured.
 const BLOCK_SIZE: usize = MAX_SELECTION_LENGTH;
@@ -53,7 +54,7 @@ impl Scan {
         loop {
             self.nodes.clear();
             self.nodes.extend(nodes.by_ref().take(CHUNK_NODE_COUNT));
-            if self.nodes.is_empty() {
+            if self.nodes.is_empty() || check_cancellation().is_err() {
                 break;
             }
             if self.nodes.iter().fold(0, |last, &node| node.max(last)) >= node_limit {

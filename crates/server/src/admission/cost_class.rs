@@ -1,4 +1,4 @@
-//! The classes through which a read on the pool descends as it uses CPU time.
+//! The classes through which a read descends as it uses CPU time.
 //!
 //! A request says little about its cost, so every read begins in the same class. Later, `KNN` searches
 //! have classes of their own: a few of every hundred are hard, and one that waited behind scans of all
@@ -33,14 +33,15 @@ impl CostClass {
         }
     }
 
-    /// Returns the longest pause for reads of higher priority. A read runs after each, so none starves.
-    pub(super) fn get_max_pause(self) -> Duration {
-        Duration::from_micros(match self {
+    /// Returns the longest pause for reads of higher priority, divided by the time for which a read runs
+    /// after it. So none starves.
+    pub(super) fn get_pause_ratio(self) -> u32 {
+        match self {
             Self::Cheap => 0,
-            Self::MediumKnn => 250,
-            Self::LongKnn => 1000,
-            Self::MediumScan => 4000,
-            Self::LongScan => 8000,
-        })
+            Self::MediumKnn => 3,
+            Self::LongKnn => 10,
+            Self::MediumScan => 40,
+            Self::LongScan => 80,
+        }
     }
 }

@@ -1,8 +1,12 @@
 //! Shares an event loop between its searches and its sockets.
 //!
-//! Only the connection that has the loop's turn executes searches. The others read their sockets, so
-//! every search has an arrival time, and a write or a key read waits behind few searches.
+//! A search runs in slices, and the loop polls its sockets between them. So every search has an arrival
+//! time, and a write or a key read waits for a slice, however long the searches are.
+//!
+//! Cheap searches run one after another. One that leaves that class gives up its turn, and the long
+//! searches then take turns in the share of the loop that their classes have.
 
+use super::cost_class::CostClass;
 use super::queue::Turn;
 use super::ticket::Ticket;
 use std::cell::Cell;
@@ -10,69 +14,210 @@ use std::time::{Duration, Instant};
 use tokio::task;
 use vecgraft_model::CommandError;
 
+/// A search pauses at the first step that ends after this time.
+const SLICE: Duration = Duration::from_micros(200);
 /// A pipeline keeps the turn for this long, so that its replies share a system call.
-const TIME_SLICE: Duration = Duration::from_micros(400);
-/// Between two polls of the sockets, searches get this multiple of the time that the last one took, within
-/// the two bounds. Refusals thus cannot crowd out the searches, and more requests share a system call.
+const PIPELINE_TURN_DURATION: Duration = Duration::from_micros(400);
+/// Between two polls of the sockets, searches get this multiple of the time that the last one took, from
+/// `SLICE` to `MAX_SEARCH_BUDGET`. Refusals thus cannot crowd out the searches, and more requests share a
+/// system call.
 const SEARCH_TIME_RATIO: u32 = 4;
-const MIN_SEARCH_BUDGET: Duration = Duration::from_micros(200);
 const MAX_SEARCH_BUDGET: Duration = Duration::from_millis(10);
+/// A search is cheap up to this multiple of `MEAN_RUN_TIME`, if that exceeds the limit of its class. So the
+/// searches that take most of the loop's time are never long, whatever the size of the index.
+const CHEAP_TIME_RATIO: u32 = 12;
+/// `MEAN_RUN_TIME` follows about this many searches.
+const MEAN_SEARCH_COUNT: u32 = 256;
+/// Bounds a sample of `MEAN_RUN_TIME`, and so the time for which a search can be cheap.
+const MAX_SAMPLE: Duration = Duration::from_millis(4);
 
 thread_local! {
-    /// The time that searches may take before the loop polls its sockets.
-    static SEARCH_BUDGET: Cell<Duration> = const { Cell::new(MIN_SEARCH_BUDGET) };
+    /// Of the searches that have ended in the cheap class or have left it.
+    static MEAN_RUN_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// The sum of this loop's slices.
+    static SEARCH_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// The `SEARCH_TIME` at which the loop next polls its sockets.
+    static POLL_SEARCH_TIME: Cell<Duration> = const { Cell::new(SLICE) };
     /// The task that took the last turn from the queue, and when.
     static LAST_GRANT: Cell<Option<(task::Id, Instant)>> = const { Cell::new(None) };
 }
 
-/// A turn of the current thread's event loop. Its holder must drop it before any wait.
+/// The right of one search to run on the current thread's event loop.
 pub struct LoopTurn {
-    start_time: Instant,
-    _turn: Option<Turn>,
+    class: CostClass,
+    /// Of the queue of `class`.
+    turn: Option<Turn>,
+    /// Bounds the searches that are suspended, and those that are long.
+    _stack_permit: Option<Turn>,
+    run_time: Duration,
+    /// The `run_time` at which the current slice ends.
+    slice_end: Duration,
+}
+
+impl Ticket<'_> {
+    /// Returns whether other searches wait for the event loop on which this one runs.
+    pub fn is_loop_contended(&self) -> bool {
+        self.event_loop.count_searches() > 1
+    }
+
+    /// Must be called in a task of the ticket's event loop. `may_suspend` says whether the search may wait
+    /// for its vectors.
+    pub async fn wait_for_loop_turn(&self, may_suspend: bool) -> Result<LoopTurn, CommandError> {
+        let (task_id, state) = (task::id(), self.event_loop);
+        let (mut turn, mut stack_permit) = (None, None);
+        if (LAST_GRANT.get())
+            .is_none_or(|(id, time)| id != task_id || time.elapsed() >= PIPELINE_TURN_DURATION)
+        {
+            turn = Some(
+                self.wait_in_queue(&state.turn_queue, 1, self.deadline)
+                    .await?,
+            );
+            poll_sockets_if_due().await;
+            LAST_GRANT.set(Some((task_id, Instant::now())));
+        }
+        if may_suspend {
+            stack_permit = Some(
+                self.wait_in_queue(&state.stack_queue, 1, self.deadline)
+                    .await?,
+            );
+        }
+        state.record_turn();
+        Ok(LoopTurn {
+            class: CostClass::Cheap,
+            turn,
+            _stack_permit: stack_permit,
+            run_time: Duration::ZERO,
+            slice_end: SLICE,
+        })
+    }
+}
+
+impl LoopTurn {
+    /// Calls `run` with the time at which the search must pause.
+    pub fn run_slice<Output>(&mut self, run: impl FnOnce(Instant) -> Output) -> Output {
+        let start_time = Instant::now();
+        let output = run(start_time + self.slice_end.saturating_sub(self.run_time));
+        let run_time = start_time.elapsed();
+        self.run_time += run_time;
+        SEARCH_TIME.set(SEARCH_TIME.get() + run_time);
+        output
+    }
+
+    /// Lets the next search begin while this one waits for its vectors.
+    pub fn release_turn(&mut self) {
+        self.turn = None;
+    }
+
+    /// Returns false if the loop has too many long searches, so that this one must begin again on the pool.
+    pub async fn wait_for_next_slice(&mut self, ticket: &Ticket<'_>) -> Result<bool, CommandError> {
+        let (state, mut slice) = (ticket.event_loop, SLICE);
+        if let Some((max_time, next_class)) = self.class.get_limit(true)
+            && self.run_time >= max_time.max(CHEAP_TIME_RATIO * MEAN_RUN_TIME.get())
+        {
+            if self.class == CostClass::Cheap {
+                let Some(permit) = state.long_stack_queue.try_take_turn(1) else {
+                    return Ok(false);
+                };
+                self._stack_permit = Some(permit);
+                self.record_cheap_run_time();
+            }
+            self.class = next_class;
+        }
+        if self.class != CostClass::Cheap {
+            self.turn = None;
+            self.turn = Some(state.long_turn_queue.wait_for_turn(1).await);
+            // A loop that has run other tasks for longer owes a longer slice.
+            let (start_time, pause_ratio) = (Instant::now(), self.class.get_pause_ratio());
+            poll_sockets().await;
+            while state.has_runnable_search() && start_time.elapsed() < SLICE * pause_ratio {
+                poll_sockets().await;
+            }
+            slice = (start_time.elapsed().min(MAX_SEARCH_BUDGET) / pause_ratio).max(SLICE);
+        } else {
+            poll_sockets_if_due().await;
+        }
+        self.slice_end = self.run_time + slice;
+        ticket.check_end_time().map(|()| true)
+    }
+
+    fn record_cheap_run_time(&self) {
+        if self.class == CostClass::Cheap {
+            let sample = self.run_time.min(MAX_SAMPLE);
+            MEAN_RUN_TIME
+                .set((MEAN_RUN_TIME.get() * (MEAN_SEARCH_COUNT - 1) + sample) / MEAN_SEARCH_COUNT);
+        }
+    }
 }
 
 impl Drop for LoopTurn {
     fn drop(&mut self) {
-        SEARCH_BUDGET.set(
-            SEARCH_BUDGET
-                .get()
-                .saturating_sub(self.start_time.elapsed()),
-        );
+        self.record_cheap_run_time();
     }
 }
 
-impl Ticket<'_> {
-    /// Must be called in a task of the ticket's event loop.
-    pub async fn wait_for_loop_turn(&self) -> Result<LoopTurn, CommandError> {
-        let (task_id, start_time) = (task::id(), Instant::now());
-        if (LAST_GRANT.get())
-            .is_some_and(|(id, time)| id == task_id && start_time < time + TIME_SLICE)
-        {
-            return Ok(LoopTurn {
-                start_time,
-                _turn: None,
-            });
+async fn poll_sockets_if_due() {
+    if SEARCH_TIME.get() >= POLL_SEARCH_TIME.get() {
+        poll_sockets().await;
+    }
+}
+
+/// Resumes once the loop has polled its sockets, and has run the tasks that were ready.
+async fn poll_sockets() {
+    let (start_time, start_search_time) = (Instant::now(), SEARCH_TIME.get());
+    task::yield_now().await;
+    let poll_time = (start_time.elapsed()).saturating_sub(SEARCH_TIME.get() - start_search_time);
+    let budget = (poll_time * SEARCH_TIME_RATIO).clamp(SLICE, MAX_SEARCH_BUDGET);
+    POLL_SEARCH_TIME.set(SEARCH_TIME.get() + budget);
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::admission::{Admission, Arrival};
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+    use std::time::{Duration, Instant};
+    use tokio::task::JoinSet;
+    use vecgraft_model::CommandError;
+
+    /// Uses whole slices until it must begin again on the pool, or fails.
+    async fn run_endless_search(
+        admission: Arc<Admission>,
+        timeout: Option<Duration>,
+        slice_count: Arc<AtomicUsize>,
+    ) -> Result<(), CommandError> {
+        let ticket = admission.admit_search(0, Arrival::default(), timeout)?;
+        let mut turn = ticket.wait_for_loop_turn(false).await?;
+        while turn.wait_for_next_slice(&ticket).await? {
+            turn.run_slice(|end_time| while Instant::now() < end_time {});
+            slice_count.fetch_add(1, Relaxed);
         }
-        let turn = self
-            .wait_in_queue(&self.event_loop.turn_queue, 1, self.deadline)
-            .await?;
-        if SEARCH_BUDGET.get().is_zero() {
-            let poll_start_time = Instant::now();
-            task::yield_now().await;
-            let budget = poll_start_time.elapsed() * SEARCH_TIME_RATIO;
-            SEARCH_BUDGET.set(budget.clamp(MIN_SEARCH_BUDGET, MAX_SEARCH_BUDGET));
-        }
-        let start_time = Instant::now();
-        LAST_GRANT.set(Some((task_id, start_time)));
-        Ok(LoopTurn {
-            start_time,
-            _turn: Some(turn),
-        })
+        Ok(())
     }
 
-    /// Waits until the event loop may begin one more search that can be suspended.
-    pub async fn wait_for_stack(&self) -> Result<Turn, CommandError> {
-        self.wait_in_queue(&self.event_loop.stack_queue, 1, self.deadline)
-            .await
+    #[tokio::test]
+    async fn run_cheap_searches_beside_a_bounded_number_of_endless_ones() {
+        let (admission, slice_count) = (Arc::new(Admission::new(1)), Arc::default());
+        let start_search =
+            |_| run_endless_search(admission.clone(), None, Arc::clone(&slice_count));
+        let mut searches = JoinSet::from_iter((0..20).map(start_search));
+        for _ in 0..4 {
+            assert_eq!(searches.join_next().await.unwrap().unwrap(), Ok(()));
+        }
+        let old_count = slice_count.load(Relaxed);
+        let cheap_search = tokio::spawn(async move {
+            let ticket = admission.admit_search(0, Arrival::default(), None).unwrap();
+            ticket.wait_for_loop_turn(false).await.unwrap();
+            slice_count.load(Relaxed)
+        });
+        assert!(cheap_search.await.unwrap() <= old_count + 3);
+        assert!(searches.try_join_next().is_none());
+    }
+
+    #[tokio::test]
+    async fn end_a_search_that_has_begun_at_its_timeout() {
+        let timeout = Some(Duration::from_millis(20));
+        let search = run_endless_search(Admission::new(1).into(), timeout, Arc::default());
+        let result = tokio::spawn(search).await.unwrap();
+        assert!(matches!(result, Err(CommandError::Timeout(_))));
     }
 }

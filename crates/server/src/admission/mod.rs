@@ -2,8 +2,7 @@
 //! reasons and the measurements.
 //!
 //! ```text
-//! search ─► ticket ─► turn of its event loop ── too long ────────┐
-//!                └──► pool: cheap class ── 2 ms of CPU time ──► medium class ── 32 ms ─► long class
+//! read ─► ticket ─► its event loop or the pool: cheap class ── 2 ms ─► medium class ── 32 ms ─► long class
 //! ```
 //!
 //! Invariants: only a search is refused, only with `TIMEOUT`, and only if it has that option or the

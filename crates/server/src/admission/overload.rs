@@ -2,7 +2,7 @@
 //!
 //! A long wait does not tell them apart: closed-loop clients keep a queue of any length on a node that
 //! answers all of their requests. But their backlog is bounded by their concurrency. So the rule is:
-//! **a node is overloaded while waits are long and its backlog keeps growing.**
+//! **a node is overloaded while waits are long and its backlog keeps growing, or its clients keep leaving.**
 
 use std::time::Duration;
 
@@ -22,6 +22,11 @@ const MAX_HARMLESS_WAIT: Duration = Duration::from_millis(150);
 const OVERLOAD_SAMPLE_COUNT: u32 = 20;
 /// A backlog that stays constant for this many samples has stopped growing.
 const PLATEAU_SAMPLE_COUNT: u32 = 20;
+/// Clients that must leave without an answer in one sample for it to count. A timeout can bound the backlog
+/// at a length at which every answer is late.
+const MIN_LEAVING_CLIENT_COUNT: u64 = 16;
+/// Such samples that prove an overload. The clients of one process that crashes leave in at most two.
+const LEAVING_SAMPLE_COUNT: u32 = 3;
 
 /// Describes one `SAMPLE_INTERVAL`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,6 +35,8 @@ pub struct BacklogSample {
     pub search_count: u64,
     /// Searches whose clients left without an answer. The backlog would have grown by them.
     pub abandoned_count: u64,
+    /// Those clients.
+    pub leaving_client_count: u64,
     pub max_wait: Duration,
 }
 
@@ -41,6 +48,9 @@ pub struct OverloadDetector {
     step_level: u64,
     step_count: u32,
     samples_since_step: u32,
+    /// Samples in which clients left, since the last `PLATEAU_SAMPLE_COUNT` without that or an overload.
+    leaving_sample_count: u32,
+    samples_since_leaving: u32,
     is_overloaded: bool,
     /// The backlog has neither fallen nor stayed constant since an overload.
     follows_overload: bool,
@@ -57,6 +67,9 @@ impl OverloadDetector {
                 (self.is_overloaded, self.follows_overload) = (false, true);
                 self.record_step(level, OVERLOAD_STEP_COUNT - RENEWAL_STEP_COUNT);
             }
+        } else if self.detect_leaving_clients(sample) {
+            self.is_overloaded = true;
+            self.record_step(level, 0);
         } else if level >= self.step_level + STEP_SEARCH_COUNT {
             self.record_step(level, self.step_count.saturating_add(1));
             self.is_overloaded = self.step_count >= OVERLOAD_STEP_COUNT
@@ -69,6 +82,20 @@ impl OverloadDetector {
             self.record_step(level, 0);
         }
         self.is_overloaded
+    }
+
+    fn detect_leaving_clients(&mut self, sample: BacklogSample) -> bool {
+        if sample.leaving_client_count < MIN_LEAVING_CLIENT_COUNT
+            || sample.max_wait <= MAX_HARMLESS_WAIT
+        {
+            self.samples_since_leaving = self.samples_since_leaving.saturating_add(1);
+            return false;
+        }
+        if std::mem::take(&mut self.samples_since_leaving) >= PLATEAU_SAMPLE_COUNT {
+            self.leaving_sample_count = 0;
+        }
+        self.leaving_sample_count = self.leaving_sample_count.saturating_add(1);
+        self.leaving_sample_count >= LEAVING_SAMPLE_COUNT
     }
 
     fn record_step(&mut self, level: u64, step_count: u32) {

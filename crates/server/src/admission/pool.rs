@@ -6,6 +6,7 @@ use super::cost_class::CostClass;
 use super::deadline::Deadline;
 use super::queue::{ReadQueue, Turn};
 use super::ticket::{Admission, Ticket};
+use parking_lot::Mutex;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -27,6 +28,8 @@ const MAX_PARKED_PER_CORE: u32 = 16;
 const SCHEDULING_INTERVAL: Duration = Duration::from_micros(100);
 /// A pause doubles from this while the cores stay occupied, because each costs two thread switches.
 const MIN_PAUSE: Duration = Duration::from_micros(250);
+/// A read yields its core at each step for this long after an event loop has begun a search.
+const YIELD_PERIOD: Duration = Duration::from_millis(20);
 /// A parked read then gives up its thread, which a read with a turn needs if the process can start no other.
 const MAX_PARKING_TIME: Duration = Duration::from_secs(3);
 /// How long a parked read can outlast its client.
@@ -47,6 +50,8 @@ pub struct ReadPool {
     parking_permits: Semaphore,
     /// Weighted by each read's permits.
     busy_ns: AtomicU64,
+    /// The last result of `Admission::count_loop_turns`, and when it changed.
+    last_loop_turn: Mutex<(u64, Option<Instant>)>,
 }
 
 /// The right to run one read in `class`.
@@ -71,6 +76,7 @@ impl ReadPool {
                 (count_parallel_reads(core_count) * MAX_PARKED_PER_CORE) as usize,
             ),
             busy_ns: AtomicU64::new(0),
+            last_loop_turn: Mutex::default(),
         }
     }
 
@@ -78,6 +84,13 @@ impl ReadPool {
     pub fn count_threads(core_count: usize) -> usize {
         let threads_per_core = CostClass::COUNT as u32 * PERMITS_PER_CORE + MAX_PARKED_PER_CORE;
         (count_parallel_reads(core_count) * threads_per_core) as usize
+    }
+
+    /// Returns how long a read that arrives now would wait to begin.
+    pub fn estimate_queue_delay(&self) -> Duration {
+        self.classes[CostClass::Cheap as usize]
+            .queue
+            .estimate_delay()
     }
 
     pub fn has_waiting_reads(&self) -> bool {
@@ -128,6 +141,17 @@ impl ReadPool {
         });
         let result = ticket.run_until_deadline(self.runtime.spawn_blocking(|| job(&())));
         (result.await?).map_err(|_| CommandError::Loading("the node is shutting down".into()))
+    }
+
+    fn has_recent_loop_turn(&self, now: Instant) -> bool {
+        let (turn_count, mut last_turn) = (
+            self.admission.count_loop_turns(),
+            self.last_loop_turn.lock(),
+        );
+        if turn_count > last_turn.0 {
+            *last_turn = (turn_count, Some(now));
+        }
+        last_turn.1.is_some_and(|time| now < time + YIELD_PERIOD)
     }
 
     /// Returns the permits of the running reads up to `max_class`, and of the event loops' searches.
@@ -236,7 +260,7 @@ impl PoolScheduler {
         }
         self.pause_duration = (2 * self.pause_duration)
             .max(MIN_PAUSE)
-            .min(self.class.get_max_pause());
+            .min(SCHEDULING_INTERVAL * self.class.get_pause_ratio());
         let paused_count = &pool.classes[self.class as usize].paused_permit_count;
         paused_count.fetch_add(self.permit_count, Relaxed);
         std::thread::sleep(self.pause_duration);
@@ -254,6 +278,10 @@ impl ReadScheduler for PoolScheduler {
         self.update_class();
         if self.class != CostClass::Cheap && self.turn.is_some() {
             self.pause_for_cheaper_reads();
+        }
+        // An event loop that has used its share of a core preempts no thread when a request wakes it.
+        if self.pool.has_recent_loop_turn(self.resume_time) {
+            std::thread::yield_now();
         }
         self.resume_time = Instant::now();
         self.turn.is_some()

@@ -50,7 +50,11 @@ impl ReadQueue {
 
     /// Returns how long a read that arrives now would wait for those that wait already.
     pub fn estimate_delay(&self) -> Duration {
-        Duration::from_nanos(self.mean_interval_ns.load(Relaxed)) * self.get_waiter_count()
+        self.get_mean_interval() * self.get_waiter_count()
+    }
+
+    pub fn get_mean_interval(&self) -> Duration {
+        Duration::from_nanos(self.mean_interval_ns.load(Relaxed))
     }
 
     pub fn get_waiter_count(&self) -> u32 {

@@ -162,3 +162,23 @@ fn stop_refusing_closed_loop_clients_once_their_number_is_constant() {
         .run_clients(|now, unanswered_count| 5 * now.min(1000) as usize - unanswered_count);
     assert!((simulation.refusal_times.last()).is_some_and(|&time| time < 3000));
 }
+
+#[test]
+fn detect_clients_that_keep_leaving_a_constant_backlog_but_not_one_crash() {
+    let detect_overload = |leaving_counts: &[u64]| {
+        let mut detector = OverloadDetector::default();
+        Vec::from_iter(leaving_counts.iter().map(|&leaving_client_count| {
+            detector.add_sample(BacklogSample {
+                search_count: 100,
+                leaving_client_count,
+                max_wait: Duration::from_millis(250),
+                ..BacklogSample::default()
+            })
+        }))
+    };
+    let crash = [&[500, 500][..], &[1; 30]].concat();
+    assert!(!detect_overload(&crash.repeat(3)).contains(&true));
+    let timeouts = [&[40, 0, 40, 0, 40][..], &[0; 22], &[40]].concat();
+    let expected = [&[false; 4][..], &[true; 20], &[false; 3], &[true]].concat();
+    assert_eq!(detect_overload(&timeouts), expected);
+}

@@ -8,9 +8,11 @@ use std::time::{Duration, Instant};
 use tokio::time::timeout_at;
 use vecgraft_model::CommandError;
 
-/// Searches that one event loop has begun. Each keeps a stack and a context. This many hide a round
+/// Cheap searches that one event loop has begun. Each keeps a stack and a context. This many hide a round
 /// trip of 3 ms.
 const MAX_SUSPENDED_COUNT: u32 = 32;
+/// The same for the searches of the other classes.
+const MAX_LONG_COUNT: u32 = 16;
 
 /// The position of a search in its connection's input.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,13 +37,34 @@ pub struct ReadLoad {
 pub(super) struct LoopState {
     pub turn_queue: ReadQueue,
     pub stack_queue: ReadQueue,
+    pub long_turn_queue: ReadQueue,
+    pub long_stack_queue: ReadQueue,
     counters: LoopCounters,
+}
+
+impl LoopState {
+    /// Counts the searches that are running or wait for the loop.
+    pub fn count_searches(&self) -> u32 {
+        self.turn_queue.get_waiter_count()
+            + self.turn_queue.count_held_permits()
+            + self.long_stack_queue.count_held_permits()
+    }
+
+    pub fn record_turn(&self) {
+        self.counters.turn_count.fetch_add(1, Relaxed);
+    }
+
+    /// Returns whether a cheap search waits only for the loop.
+    pub fn has_runnable_search(&self) -> bool {
+        self.turn_queue.count_held_permits() > 0 && self.stack_queue.get_waiter_count() == 0
+    }
 }
 
 #[derive(Default)]
 struct LoopCounters {
     refused_count: AtomicU64,
     expired_count: AtomicU64,
+    turn_count: AtomicU64,
     /// The sum of the live tickets' `search_count`.
     backlog_count: AtomicU64,
     // Each sample resets the following.
@@ -49,6 +72,7 @@ struct LoopCounters {
     max_pipeline_length: AtomicU64,
     max_wait_us: AtomicU64,
     abandoned_count: AtomicU64,
+    leaving_client_count: AtomicU64,
 }
 
 pub struct Admission {
@@ -73,6 +97,8 @@ impl Admission {
         let create_state = |_| LoopState {
             turn_queue: ReadQueue::new(1),
             stack_queue: ReadQueue::new(MAX_SUSPENDED_COUNT),
+            long_turn_queue: ReadQueue::new(1),
+            long_stack_queue: ReadQueue::new(MAX_LONG_COUNT),
             counters: LoopCounters::default(),
         };
         Self {
@@ -116,8 +142,12 @@ impl Admission {
 
     /// Returns how long a search that arrives now would wait for the event loop `loop_index`.
     pub fn estimate_queue_delay(&self, loop_index: usize) -> Duration {
-        let event_loop = &self.event_loops[loop_index];
-        event_loop.turn_queue.estimate_delay() + event_loop.stack_queue.estimate_delay()
+        self.estimate_search_time(loop_index) * self.event_loops[loop_index].count_searches()
+    }
+
+    /// Returns the mean time by which one search delays the next on the event loop `loop_index`.
+    pub fn estimate_search_time(&self, loop_index: usize) -> Duration {
+        self.event_loops[loop_index].turn_queue.get_mean_interval()
     }
 
     pub fn get_load(&self) -> ReadLoad {
@@ -144,7 +174,12 @@ impl Admission {
 
     pub(super) fn count_searching_loops(&self) -> u32 {
         let event_loops = self.event_loops.iter();
-        (event_loops.map(|event_loop| event_loop.turn_queue.count_held_permits())).sum()
+        (event_loops.filter(|event_loop| event_loop.count_searches() > 0)).count() as u32
+    }
+
+    /// Returns how many searches have begun on the event loops.
+    pub(super) fn count_loop_turns(&self) -> u64 {
+        self.sum_counters(|counters| counters.turn_count.load(Relaxed))
     }
 
     /// Describes the time since the last call.
@@ -164,6 +199,8 @@ impl Admission {
             search_count: backlog_count.saturating_sub(max_pipeline_length),
             abandoned_count: self
                 .sum_counters(|counters| counters.abandoned_count.swap(0, Relaxed)),
+            leaving_client_count: self
+                .sum_counters(|counters| counters.leaving_client_count.swap(0, Relaxed)),
             max_wait: Duration::from_micros(take_max(|counters| &counters.max_wait_us)),
         }
     }
@@ -197,10 +234,18 @@ impl Ticket<'_> {
         let Some(end_time) = self.deadline.get_end_time() else {
             return Ok(read.await);
         };
-        timeout_at(end_time.into(), read).await.map_err(|_| {
-            self.event_loop.counters.expired_count.fetch_add(1, Relaxed);
-            self.deadline.describe_expiry(end_time)
-        })
+        (timeout_at(end_time.into(), read).await).map_err(|_| self.record_expiry(end_time))
+    }
+
+    /// Fails after the end of the `TIMEOUT`.
+    pub(super) fn check_end_time(&self) -> Result<(), CommandError> {
+        let end_time = (self.deadline.get_end_time()).filter(|time| *time <= Instant::now());
+        end_time.map_or(Ok(()), |end_time| Err(self.record_expiry(end_time)))
+    }
+
+    fn record_expiry(&self, end_time: Instant) -> CommandError {
+        self.event_loop.counters.expired_count.fetch_add(1, Relaxed);
+        self.deadline.describe_expiry(end_time)
     }
 
     /// Refuses the read at once if its predicted wait is too long, and later if its actual one was.
@@ -238,6 +283,7 @@ impl Drop for Ticket<'_> {
             counters
                 .abandoned_count
                 .fetch_add(self.search_count, Relaxed);
+            (counters.leaving_client_count).fetch_add(self.search_count.min(1), Relaxed);
         }
     }
 }

@@ -69,6 +69,10 @@ impl ReportHost for Server {
             accepts_reads: !self.shutdown.is_cancelled() && status.lag_ms <= max_lag_ms,
             thread_count: self.event_loops.len() as u32,
             utilization: self.admission.get_load().utilization,
+            queue_delay: (0..self.event_loops.len())
+                .map(|loop_index| self.estimate_queue_delay(loop_index))
+                .min()
+                .unwrap_or_default(),
             status,
         }
     }

@@ -66,6 +66,7 @@ impl ReadHost for LinkReader {
                 // An error has set the end of the reply.
                 let _ = requester.execute_batch(&server, &batch).await;
                 drop(received_reads);
+                requester.reply.queue_delay = server.estimate_queue_delay(loop_index);
                 sender.send_reply(requester.reply, requester.charge);
             })
     }

@@ -12,29 +12,14 @@ use crate::server::Server;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
-use vecgraft_forwarding::{ReadLink, RequestOutcome, Target};
+use vecgraft_forwarding::{ReadLink, RequestOutcome, get_role_cost};
 use vecgraft_model::{NodeRole, Position};
 
-/// The least load at which a node forwards.
-struct Threshold {
-    utilization: f32,
-    queue_delay: Duration,
-}
-
-const REPLICA_THRESHOLD: Threshold = Threshold {
-    utilization: 0.7,
-    queue_delay: Duration::from_millis(1),
-};
-const VOTER_THRESHOLD: Threshold = Threshold {
-    utilization: 0.4,
-    queue_delay: Duration::from_micros(200),
-};
+/// The least utilization at which a node forwards.
+const REPLICA_MIN_UTILIZATION: f32 = 0.7;
+const VOTER_MIN_UTILIZATION: f32 = 0.4;
 /// A node forwards at any utilization if its queue is this long: other processes can take its cores.
 const STARVED_QUEUE_DELAY: Duration = Duration::from_millis(5);
-/// A read replica below this utilization gets searches even if it seems slower by `SPARE_ALLOWANCE`.
-/// Each search that stays here also delays this loop's links, and so makes the peer seem slow.
-const SPARE_UTILIZATION: f32 = 0.9;
-const SPARE_ALLOWANCE: Duration = Duration::from_secs(10);
 /// The longest wait for this node to reach the position of an answer.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(50);
 /// After such a timeout the event loop forwards nothing for this long.
@@ -139,16 +124,16 @@ fn get_answer_position(outcome: &RequestOutcome) -> Option<Position> {
         .then_some(result.position)
 }
 
-/// Returns a link on which a search would cost less than here, and this node's position.
+/// Returns a link on which a search would wait less than here, and this node's position.
 #[inline]
 fn select_link(server: &Server, loop_index: usize) -> Option<(Arc<ReadLink>, Position)> {
-    let threshold = match server.forwarding.is_voter.load(Relaxed) {
-        true => VOTER_THRESHOLD,
-        false => REPLICA_THRESHOLD,
+    let (role, min_utilization) = match server.forwarding.is_voter.load(Relaxed) {
+        true => (NodeRole::Voter, VOTER_MIN_UTILIZATION),
+        false => (NodeRole::ReadReplica, REPLICA_MIN_UTILIZATION),
     };
-    let queue_delay = server.admission.estimate_queue_delay(loop_index);
-    if queue_delay < threshold.queue_delay
-        || (server.admission.get_load().utilization < threshold.utilization
+    let queue_delay = server.estimate_queue_delay(loop_index);
+    if queue_delay.is_zero()
+        || (server.admission.get_load().utilization < min_utilization
             && queue_delay < STARVED_QUEUE_DELAY)
     {
         return None;
@@ -162,14 +147,16 @@ fn select_link(server: &Server, loop_index: usize) -> Option<(Arc<ReadLink>, Pos
     {
         return None;
     }
-    let get_max_cost = |target: &Target| {
-        let is_spare =
-            target.role == NodeRole::ReadReplica && target.utilization < SPARE_UTILIZATION;
-        queue_delay + SPARE_ALLOWANCE * u32::from(is_spare)
-    };
     let position = server.node.get_serving_store().ok()?.get_cursor().position;
-    Some((
-        state.links.select_link_below(position, get_max_cost)?,
-        position,
-    ))
+    let max_wait = queue_delay + get_role_cost(role);
+    let search_time = server.admission.estimate_search_time(loop_index);
+    let link = (state.links).select_link_below(position, max_wait, search_time)?;
+    Some((link, position))
+}
+
+impl Server {
+    /// Returns how long a search would wait if it arrived on the event loop `loop_index` now.
+    pub(super) fn estimate_queue_delay(&self, loop_index: usize) -> Duration {
+        self.admission.estimate_queue_delay(loop_index) + self.read_pool.estimate_queue_delay()
+    }
 }

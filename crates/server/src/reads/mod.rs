@@ -1,41 +1,26 @@
 //! Executes reads on this node's store.
 //!
-//! A cheap read runs on the event loop. A search there allocates nothing.
+//! A cheap read and a `KNN` search run on the event loop, and any other on the pool.
 
+mod loop_search;
 mod output;
 mod pool_reads;
-mod suspended_search;
 
 use crate::admission::{Admission, Arrival, CostClass, Ticket};
 use crate::metrics::CommandKind;
 use crate::reply_shape::{ReplyShape, count_reply_bytes, describe_unfitting_reply};
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
 use crate::server::Server;
-use output::{ChargedResult, ReadFailure, charge_result, is_loading};
+use loop_search::try_search_on_loop;
+use output::{ReadFailure, charge_result, is_loading};
 use pool_reads::read_until_loaded;
-use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use suspended_search::{may_need_holder, try_suspended_search};
-use vecgraft_model::{CommandError, Position, ReadCommand, SearchRequest, SearchResponse};
-use vecgraft_store::{ExecuteReads, SearchContext, Store};
+use vecgraft_model::{CommandError, Position, ReadCommand};
+use vecgraft_store::{ExecuteReads, Store};
 
 /// Longest wait for `WITHPOSITION MIN`. It is below the 5 s socket timeout of redis-py.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(3);
-/// An event loop keeps no larger buffer for its next search.
-const RETAINED_RESPONSE_BYTES: usize = 1 << 20;
-
-thread_local! {
-    static SEARCH_SCRATCH: RefCell<(SearchContext, SearchResponse)> = RefCell::default();
-}
-
-#[derive(Clone, Copy)]
-enum Executor {
-    EventLoop,
-    /// The event loop, on a stack that is suspended while a holder answers.
-    Coroutine,
-    Pool(CostClass),
-}
 
 /// Writes the reply to `request`.
 pub async fn execute_reads(
@@ -52,7 +37,10 @@ pub async fn execute_reads(
                 Err(ReadFailure::Command(error)) => Err(error),
                 Err(ReadFailure::Connection(reason)) => return Err(reason),
             };
-            ticket.finish();
+            // The answer to a pipeline's last search has probably come too late if its client has closed.
+            if requester.get_backlog_bytes() > 0 || !requester.has_input_ended() {
+                ticket.finish();
+            }
             result
         }
         Err(error) => Err(error),
@@ -120,80 +108,48 @@ async fn execute_admitted_reads(
             .await?
             .flatten()?;
     }
-    let mut executor = Executor::Pool(CostClass::Cheap);
-    if let Some(read) = find_single_read(request) {
-        executor = choose_executor(&*server.node.get_serving_store()?, read);
-        if let Executor::EventLoop = executor {
-            let result = match read {
-                ReadCommand::Search(search) => {
-                    let turn = ticket.wait_for_loop_turn();
-                    let _turn = requester.wait_for(WaitReason::Queue, turn).await??;
-                    try_search_inline(
-                        &*server.node.get_serving_store()?,
-                        requester,
-                        search,
-                        &request.shape,
-                    )
-                }
-                _ => try_read_inline(
-                    &*server.node.get_serving_store()?,
-                    requester,
-                    read,
-                    &request.shape,
-                ),
-            };
-            let Some(class) = result? else {
-                return Ok(());
-            };
-            executor = Executor::Pool(class);
-        }
+    let mut pool_class = Some(CostClass::Cheap);
+    if let Some(read) = find_single_read(request)
+        && !server.node.get_serving_store()?.is_expensive(read)
+    {
+        pool_class = match read {
+            ReadCommand::Search(_) => {
+                try_search_on_loop(&server.node, requester, ticket, request).await?
+            }
+            _ => try_read_inline(
+                &*server.node.get_serving_store()?,
+                requester,
+                read,
+                &request.shape,
+            )?,
+        };
     }
-    Box::pin(execute_slow_reads(
-        server, requester, ticket, request, executor,
-    ))
-    .await
+    match pool_class {
+        Some(class) => Box::pin(execute_on_pool(server, requester, ticket, request, class)).await,
+        None => Ok(()),
+    }
 }
 
 /// If the reply has to wait for capacity, it is built again afterwards.
-async fn execute_slow_reads(
+async fn execute_on_pool(
     server: &Server,
     requester: &mut impl Requester,
     ticket: &Ticket<'_>,
     request: &mut ReadRequest,
-    executor: Executor,
+    class: CostClass,
 ) -> Result<(), ReadFailure> {
     let reads = Arc::new(std::mem::take(&mut request.reads).into_vec());
-    let mut output = build_replies(server, requester, ticket, &reads, executor).await?;
+    let mut output = read_until_loaded(server, requester, ticket, &reads, class).await?;
     let reply_bytes = count_reply_bytes(&output.0);
     if !requester.try_reserve_reply(reply_bytes) {
         drop(output);
         if !requester.reserve_reply(reply_bytes).await? {
             return Err(CommandError::OutOfMemory(describe_unfitting_reply(reply_bytes)).into());
         }
-        output = build_replies(server, requester, ticket, &reads, executor).await?;
+        output = read_until_loaded(server, requester, ticket, &reads, class).await?;
     }
     requester.write_result(&request.shape, Ok(output.0));
     Ok(())
-}
-
-async fn build_replies(
-    server: &Server,
-    requester: &mut impl Requester,
-    ticket: &Ticket<'_>,
-    reads: &Arc<Vec<ReadCommand>>,
-    executor: Executor,
-) -> Result<ChargedResult, ReadFailure> {
-    let class = match (executor, &reads[..]) {
-        (Executor::Coroutine, [ReadCommand::Search(search)]) => {
-            match try_suspended_search(&server.node, requester, ticket, search).await? {
-                Some(result) => return Ok(charge_result(result)?),
-                None => CostClass::MediumKnn,
-            }
-        }
-        (Executor::Pool(class), _) => class,
-        _ => CostClass::Cheap,
-    };
-    read_until_loaded(server, requester, ticket, reads, class).await
 }
 
 /// Writes the reply, or returns the class in which `read` must run on the pool.
@@ -211,44 +167,8 @@ fn try_read_inline(
     Ok(None)
 }
 
-/// Like `try_read_inline`.
-fn try_search_inline(
-    store: &Store,
-    requester: &mut impl Requester,
-    request: &SearchRequest,
-    shape: &ReplyShape,
-) -> Result<Option<CostClass>, CommandError> {
-    SEARCH_SCRATCH.with_borrow_mut(|(context, response)| {
-        context.rejects_long_search = true;
-        let result = store.search(request, context, response);
-        context.rejects_long_search = false;
-        let large_response = (response.get_memory_bytes() > RETAINED_RESPONSE_BYTES)
-            .then(|| std::mem::take(response));
-        let response = large_response.as_ref().unwrap_or(response);
-        match result {
-            Ok(()) if requester.try_reserve_reply(response.get_max_encoded_bytes()) => {
-                requester.write_search_response(shape, response);
-                Ok(None)
-            }
-            Ok(()) => Ok(Some(CostClass::Cheap)),
-            Err(error) if error.is_loading() => Ok(Some(CostClass::MediumKnn)),
-            Err(error) => Err(error),
-        }
-    })
-}
-
 fn find_single_read(request: &ReadRequest) -> Option<&ReadCommand> {
     (request.reads.first()).filter(|_| request.shape.is_single())
-}
-
-fn choose_executor(store: &Store, read: &ReadCommand) -> Executor {
-    if store.is_expensive(read) {
-        Executor::Pool(CostClass::Cheap)
-    } else if may_need_holder(store, read) {
-        Executor::Coroutine
-    } else {
-        Executor::EventLoop
-    }
 }
 
 fn classify_read(read: &ReadCommand) -> CommandKind {

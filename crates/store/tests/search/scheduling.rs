@@ -6,7 +6,9 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::sync::Arc;
 use vecgraft_model::*;
-use vecgraft_store::{CancellationGuard, ReadScheduler, Store, run_scheduled};
+use vecgraft_store::{
+    CancellationGuard, ExecuteReads, ReadScheduler, SearchContext, Store, run_scheduled,
+};
 use vecgraft_vectors::StorageConfig;
 
 /// The steps that a search may begin after its cancellation. A sort of all documents has hundreds.
@@ -33,21 +35,63 @@ impl ReadScheduler for StepCounter {
     }
 }
 
+fn generate_write(random: &mut SmallRng, index: usize) -> WriteCommand {
+    let document = Document {
+        vector: random.random_bool(0.9).then(|| generate_vector(random)),
+        tag: Some(random.random_range(0..4)),
+        number: Some(random.random_range(0..100)),
+    };
+    create_write(&format!("d:{index}"), document.list_fields())
+}
+
+fn create_fixture(algorithm: VectorAlgorithm, random: &mut SmallRng) -> Fixture {
+    let options = create_vector_options(algorithm, DIMENSION as u32);
+    let mut fixture = Fixture::new(options, StorageConfig::Memory);
+    fixture.commit_writes((0..5000).map(|index| generate_write(random, index)));
+    fixture
+}
+
+/// Changes every field of a document at each step, on the search's own thread.
+struct WritingScheduler(Fixture, SmallRng);
+
+impl ReadScheduler for WritingScheduler {
+    fn is_due(&self) -> bool {
+        true
+    }
+
+    fn schedule_read(&mut self) -> bool {
+        let index = self.1.random_range(0..5000);
+        self.0.commit_writes([generate_write(&mut self.1, index)]);
+        true
+    }
+}
+
+/// An event loop runs other searches during a pause, so a lock that is held would deadlock the node.
+#[test]
+fn hold_no_lock_that_a_write_needs_during_any_pause() {
+    let mut random = SmallRng::seed_from_u64(2);
+    let mut fixture = create_fixture(VectorAlgorithm::Graph, &mut random);
+    for _ in 0..25 {
+        let (request, store) = (generate_request(&mut random), fixture.store.clone());
+        let expected = list_keys(&fixture.search(&request).unwrap());
+        let (context, mut response) = (&mut SearchContext::default(), SearchResponse::default());
+        let result;
+        (WritingScheduler(fixture, random), result) =
+            run_scheduled(WritingScheduler(fixture, random), || {
+                store.search(&request, context, &mut response)
+            });
+        assert_eq!(
+            result.map(|()| list_keys(&response)),
+            Ok(expected),
+            "{request:?}"
+        );
+    }
+}
+
 #[test]
 fn stop_soon_after_any_step_without_a_lock_or_a_partial_answer() {
     let mut random = SmallRng::seed_from_u64(1);
-    let options = create_vector_options(VectorAlgorithm::Flat, DIMENSION as u32);
-    let mut fixture = Fixture::new(options, StorageConfig::Memory);
-    fixture.commit_writes((0..5000).map(|index| {
-        let document = Document {
-            vector: random
-                .random_bool(0.9)
-                .then(|| generate_vector(&mut random)),
-            tag: Some(random.random_range(0..4)),
-            number: Some(random.random_range(0..100)),
-        };
-        create_write(&format!("d:{index}"), document.list_fields())
-    }));
+    let fixture = create_fixture(VectorAlgorithm::Flat, &mut random);
     for _ in 0..100 {
         let request = generate_request(&mut random);
         let run_steps = |max_step_count| {

@@ -63,6 +63,10 @@ impl<B: Backend> Requester for Channel<B> {
         self.input.bytes.len() + self.input.get_read_ahead_bytes()
     }
 
+    fn has_input_ended(&self) -> bool {
+        self.machine.has_input_ended()
+    }
+
     fn get_written_position(&self) -> Position {
         self.replies.get_last_write_position()
     }

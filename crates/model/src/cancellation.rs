@@ -3,11 +3,11 @@
 //! The flag and the scheduler belong to the reading thread, so that every kind of read has them without
 //! passing them on.
 
+use crate::CommandError;
 use std::any::Any;
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use vecgraft_model::CommandError;
 
 thread_local! {
     static IS_CANCELLED: RefCell<Option<Arc<AtomicBool>>> = const { RefCell::new(None) };
@@ -36,6 +36,15 @@ pub fn run_scheduled<Scheduler: ReadScheduler, Output>(
         *scheduler.expect("run_scheduled must not be nested"),
         output,
     )
+}
+
+/// Calls `switch_stack`, in which other reads may run on this thread, and restores this read's state.
+pub fn suspend_read<Output>(switch_stack: impl FnOnce() -> Output) -> Output {
+    let (flag, scheduler) = (IS_CANCELLED.take(), SCHEDULER.take());
+    let output = switch_stack();
+    IS_CANCELLED.set(flag);
+    SCHEDULER.set(scheduler);
+    output
 }
 
 /// Cancels its reads when it is dropped.
@@ -79,8 +88,8 @@ pub fn is_scheduling_due() -> bool {
     })
 }
 
-/// Fails if the read on this thread was cancelled. It can block while cheaper reads run, so the caller
-/// must hold no lock that another thread needs.
+/// Fails if the read on this thread was cancelled. Other reads can run meanwhile, on this thread too, so the
+/// caller must hold no lock and no borrow of a thread-local value.
 #[inline]
 pub fn check_cancellation() -> Result<(), CommandError> {
     if is_scheduling_due() {
@@ -98,11 +107,10 @@ pub fn describe_cancellation() -> CommandError {
 
 #[cold]
 fn call_scheduler() {
-    if !SCHEDULER.with_borrow_mut(|scheduler| {
-        scheduler
-            .as_mut()
-            .is_none_or(|scheduler| scheduler.schedule_read())
-    }) {
+    let mut scheduler = SCHEDULER.take();
+    let may_continue = (scheduler.as_mut()).is_none_or(|scheduler| scheduler.schedule_read());
+    SCHEDULER.set(scheduler);
+    if !may_continue {
         IS_CANCELLED.with_borrow(|flag| flag.iter().for_each(|flag| flag.store(true, Relaxed)));
     }
 }

@@ -1,0 +1,120 @@
+//! Runs a search on its event loop, on a stack of its own. The loop serves others between its slices, and
+//! while it waits for its vectors.
+
+use super::output::ReadFailure;
+use crate::admission::{CostClass, Ticket};
+use crate::requester::{ReadRequest, Requester, WaitReason};
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::time::Instant;
+use vecgraft_cluster::Node;
+use vecgraft_holder::{JobStack, SuspendableJob, pause_job};
+use vecgraft_model::{ReadCommand, SearchResponse};
+use vecgraft_store::{
+    CancellationGuard, ExecuteReads, ReadScheduler, SearchContext, Store, run_scheduled,
+};
+
+/// An event loop keeps no larger buffer for its next search.
+const RETAINED_RESPONSE_BYTES: usize = 1 << 20;
+
+type SearchScratch = Box<(SearchContext, SearchResponse)>;
+
+thread_local! {
+    static SPARE_SCRATCH: RefCell<Vec<SearchScratch>> = RefCell::default();
+    /// Of the search that is running.
+    static SLICE_END_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+struct SliceScheduler;
+
+impl ReadScheduler for SliceScheduler {
+    fn is_due(&self) -> bool {
+        (SLICE_END_TIME.get()).is_none_or(|end_time| Instant::now() >= end_time)
+    }
+
+    fn schedule_read(&mut self) -> bool {
+        pause_job()
+    }
+}
+
+/// Returns whether a search may wait for its vectors.
+#[inline]
+fn may_suspend_search(store: &Store) -> bool {
+    store.holders.get().is_some() && store.has_absent_vectors()
+}
+
+/// Writes the reply to `request`, a single search, or returns the class in which it must run on the pool.
+pub(super) async fn try_search_on_loop(
+    node: &Node,
+    requester: &mut impl Requester,
+    ticket: &Ticket<'_>,
+    request: &mut ReadRequest,
+) -> Result<Option<CostClass>, ReadFailure> {
+    let turn = ticket.wait_for_loop_turn(may_suspend_search(&*node.get_serving_store()?));
+    let mut turn = requester.wait_for(WaitReason::Queue, turn).await??;
+    let store = node.get_serving_store()?.clone();
+    let Ok(stack) = JobStack::take_spare() else {
+        return Ok(Some(CostClass::Cheap));
+    };
+    let Some(ReadCommand::Search(search)) = request.reads.pop() else {
+        panic!("request.reads must be one search");
+    };
+    let cancellation = CancellationGuard::default();
+    let run_search = cancellation.wrap_read(move |(): &()| {
+        let mut scratch = SPARE_SCRATCH.with_borrow_mut(Vec::pop).unwrap_or_default();
+        let (context, response) = &mut *scratch;
+        let (_, result) =
+            run_scheduled(SliceScheduler, || store.search(&search, context, response));
+        (search, scratch, result)
+    });
+    let mut job = SuspendableJob::new(stack, || run_search(&()));
+    let (search, mut scratch, result) = loop {
+        let reason = WaitReason::Execution {
+            is_contended: ticket.is_loop_contended(),
+        };
+        let run_slice = async {
+            let slice = poll_fn(|context| {
+                let output = turn.run_slice(|end_time| {
+                    SLICE_END_TIME.set(Some(end_time));
+                    job.poll_until_pause(context)
+                });
+                if output.is_pending() {
+                    turn.release_turn();
+                }
+                output
+            });
+            match slice.await {
+                Some(output) => Ok((Some(output), true)),
+                None => (turn.wait_for_next_slice(ticket).await)
+                    .map(|may_continue| (None, may_continue)),
+            }
+        };
+        let run_slice = ticket.run_until_deadline(run_slice);
+        match requester.wait_for(reason, run_slice).await?.flatten()? {
+            (Some(output), _) => break output,
+            (None, true) => {}
+            (None, false) => {
+                request
+                    .reads
+                    .push(ReadCommand::Search(job.finish_early().0));
+                return Ok(Some(CostClass::MediumKnn));
+            }
+        }
+    };
+    request.reads.push(ReadCommand::Search(search));
+    let response = &mut scratch.1;
+    let pool_class = match result {
+        Ok(()) if requester.try_reserve_reply(response.get_max_encoded_bytes()) => {
+            requester.write_search_response(&request.shape, response);
+            Ok(None)
+        }
+        Ok(()) => Ok(Some(CostClass::Cheap)),
+        Err(error) if error.is_loading() => Ok(Some(CostClass::MediumKnn)),
+        Err(error) => Err(error.into()),
+    };
+    if response.get_memory_bytes() > RETAINED_RESPONSE_BYTES {
+        *response = SearchResponse::default();
+    }
+    SPARE_SCRATCH.with_borrow_mut(|spare| spare.push(scratch));
+    pool_class
+}
