@@ -171,6 +171,20 @@ def test_scale_scores(primary, shop):
         ]
 
 
+@pytest.mark.usefixtures("shop")
+def test_score_with_the_earlier_functions(primary):
+    """With 3 matches among 5 documents, the rounded logarithm of the IDF is 1."""
+    norm = 1.2 * (0.5 + 0.5 * 56 / 5)
+    for name, expected in [
+        ("BM25", {"b": 4 / (4 + norm), "a": 2 / (2 + norm), "d": 2 / (2 + norm)}),
+        ("TFIDF.DOCNORM", {"d": 1, "b": 2 / 3, "a": 1 / 2}),
+        ("DOCSCORE", {"a": 1, "b": 1, "d": 1}),
+    ]:
+        hits = search_scores(primary, "red", 0, 9, "SCORER", name)[2]
+        assert hits == [(key, pytest.approx(score)) for key, score in expected.items()], name
+    assert search_scores(primary, "shoe", 0, 9, "SCORER", "TFIDF")[2] == [("c", 2), ("b", 1)]
+
+
 def test_leave_expired_documents_out_of_the_statistics(primary, shop):
     primary.execute("HSET", "f", "title", "red red red")
     primary.execute("PEXPIREAT", "f", 1)

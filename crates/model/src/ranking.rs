@@ -16,6 +16,14 @@ pub enum ScoreFunction {
     Bm25Tanh,
     /// `BM25STD.NORM`: the score divided by the highest one.
     Bm25Normalized,
+    /// `BM25`: Redis's earlier variant, which ignores the length of the document.
+    LegacyBm25,
+    /// `TFIDF`: divided by the frequency of the document's most frequent word.
+    TfIdf,
+    /// `TFIDF.DOCNORM`: divided by the document's length.
+    TfIdfByLength,
+    /// `DOCSCORE`: the `SCORE` of the index.
+    Constant,
 }
 
 /// What a search needs its scores for. With any, they order the hits unless something else does.

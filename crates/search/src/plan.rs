@@ -181,7 +181,10 @@ impl SearchPlan {
         if has_expired_members {
             (plan.filter).exclude_expired(definition, catalog.expired_times.list_ranges());
         }
-        if let Some(mut scorer) = plan.filter.take_scorer(&index.definition) {
+        if let Some(mut scorer) = plan
+            .filter
+            .take_scorer(&index.definition, request.scoring.function)
+        {
             collect_statistics(store, undo, catalog, &plan, &mut scorer)
                 .map_err(Interruption::into_read_error)?;
             plan.scorer = Some(Box::new(scorer));

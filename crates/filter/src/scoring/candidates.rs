@@ -95,10 +95,10 @@ impl Scorer {
         result
     }
 
-    /// Returns `None` if a row without any of the words can reach `min_score`.
+    /// Returns `None` if a row without any of the words can reach `min_score`, or scores have no bound.
     pub fn plan_candidates(&self, lists: &SegmentLists, min_score: f64) -> Option<CandidatePlan> {
         let has_wildcard = (self.query.terms.iter()).any(|term| term.sources.is_empty());
-        if has_wildcard || min_score <= 0.0 {
+        if has_wildcard || min_score <= 0.0 || !self.is_saturating() {
             return None;
         }
         // A stop word adds nothing to a length, and the values of length 0 are not listed.
@@ -128,7 +128,7 @@ impl Scorer {
 
     /// Skips the longest lists that leave a row of `min_length` below `min_score`.
     fn skip_lists(&self, lists: &SegmentLists, min_score: f64, min_length: u64) -> CandidatePlan {
-        let saturation = self.compute_saturation(min_length);
+        let norm = self.compute_norm(min_length);
         // The terms with a skipped list, in query order: (index, frequency, is_match, score).
         let mut bounds = SmallVec::<[(usize, f64, bool, f64); 8]>::new();
         let mut plan = CandidatePlan {
@@ -153,7 +153,7 @@ impl Scorer {
                     _ => frequency + self.get_field_weight(source.field_index) as f64,
                 };
                 let is_match = is_match || source.is_searched;
-                let score = self.score_term(term_index, frequency, saturation);
+                let score = self.score_term(term_index, frequency, norm);
                 bounds[position] = (term_index, frequency, is_match, f64::from(is_match) * score);
                 if bounds.iter().fold(0.0, |sum, bound| sum + bound.3) < min_score {
                     skipped_lists.push((list.source_index, list.level));

@@ -8,6 +8,7 @@ use crate::row_check::retain_rows;
 use crate::segment::get_segment_index;
 use crate::term_index::TermIndex;
 use crate::text_terms::list_text_fields;
+use vecgraft_model::ScoreFunction;
 
 /// The words of a term that are looked up in one hold of a lock.
 const SOURCE_GROUP_SIZE: usize = 16;
@@ -67,7 +68,7 @@ impl Scorer {
     /// Returns the score of each of the ascending `rows` of one segment. That of a row which does not
     /// match the query is unspecified.
     pub fn score_rows(&self, reader: &mut impl IndexReader, rows: &[u32]) -> Vec<f64> {
-        let mut scores = vec![0.0; rows.len()];
+        let mut scores = vec![self.base_score; rows.len()];
         let Some(segment_index) = rows.first().copied().map(get_segment_index) else {
             return scores;
         };
@@ -82,6 +83,9 @@ impl Scorer {
                     *length += weight * u64::from(index.lengths.get_length(row));
                 }
             }
+        }
+        if self.function == ScoreFunction::TfIdf {
+            lengths = Vec::from_iter(rows.iter().map(|&row| self.read_max_frequency(reader, row)));
         }
         let mut term_frequencies = TermFrequencies {
             frequencies: vec![Frequency::default(); rows.len()],
@@ -129,9 +133,8 @@ impl Scorer {
                     && (term.guard_indexes.is_empty()
                         || guarded_rows.binary_search(&rows[index]).is_ok())
                 {
-                    let saturation = self.compute_saturation(lengths[index]);
-                    scores[index] +=
-                        self.score_term(term_index, frequency.count as f64, saturation);
+                    let norm = self.compute_norm(lengths[index]);
+                    scores[index] += self.score_term(term_index, frequency.count as f64, norm);
                 }
             }
         }

@@ -1,6 +1,6 @@
 //! Parses the options of `FT.SEARCH`. The query string is parsed by `crate::query`.
 
-use super::arguments::{Arguments, Keyword, check_unreserved, create_unsupported_error};
+use super::arguments::{Arguments, check_unreserved, create_unsupported_error};
 use super::create_index::parse_language;
 use super::search_filters::parse_filter_option;
 use crate::query::{Dialect, QueryOptions, parse_query};
@@ -189,15 +189,23 @@ pub(super) fn parse_timeout(arguments: &mut Arguments) -> Result<Duration, Comma
 }
 
 pub(super) fn parse_score_function(name: &[u8]) -> Result<ScoreFunction, CommandError> {
-    match &*Keyword::new(name) {
-        "BM25STD" => Ok(ScoreFunction::Bm25),
-        "BM25STD.TANH" => Ok(ScoreFunction::Bm25Tanh),
-        "BM25STD.NORM" => Ok(ScoreFunction::Bm25Normalized),
-        _ => Err(CommandError::Invalid(format!(
-            "SCORER {} is not supported: expected BM25STD, BM25STD.TANH or BM25STD.NORM",
-            quote_bytes(name)
-        ))),
-    }
+    const FUNCTIONS: [(&str, ScoreFunction); 7] = [
+        ("BM25STD", ScoreFunction::Bm25),
+        ("BM25STD.TANH", ScoreFunction::Bm25Tanh),
+        ("BM25STD.NORM", ScoreFunction::Bm25Normalized),
+        ("BM25", ScoreFunction::LegacyBm25),
+        ("TFIDF", ScoreFunction::TfIdf),
+        ("TFIDF.DOCNORM", ScoreFunction::TfIdfByLength),
+        ("DOCSCORE", ScoreFunction::Constant),
+    ];
+    let entry = (FUNCTIONS.iter()).find(|(own, _)| name.eq_ignore_ascii_case(own.as_bytes()));
+    entry.map(|&(_, function)| function).ok_or_else(|| {
+        CommandError::Invalid(format!(
+            "SCORER {} is not supported: expected one of {}",
+            quote_bytes(name),
+            FUNCTIONS.map(|(name, _)| name).join(", ")
+        ))
+    })
 }
 
 fn parse_sort_order(arguments: &mut Arguments) -> Result<SortOrder, CommandError> {
