@@ -19,7 +19,7 @@ import redis
 
 # The number of words, and the operator between them.
 SHAPES = [(1, " "), (2, " "), (3, " "), (2, " | "), (4, " | ")]
-PAGE_SIZE = 100_000
+PAGE_SIZE = 50_000
 ROUND_COUNT = 3
 
 
@@ -34,12 +34,13 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def list_titles(client: Any, index_name: str, document_count: int) -> Iterator[str]:
-    command = ["FT.AGGREGATE", index_name, "*", "LOAD", 1, "@title", "LIMIT"]
-    for offset in range(0, document_count, PAGE_SIZE):
-        yield from (
-            row[1].decode() for row in client.execute_command(*command, offset, PAGE_SIZE)[1:]
-        )
+def list_titles(client: Any, index_name: str) -> Iterator[str]:
+    cursor = None
+    while cursor != 0:
+        cursor, keys = client.scan(cursor or 0, count=PAGE_SIZE)
+        options = ["INKEYS", len(keys), *keys, "RETURN", 1, "title", "LIMIT", 0, len(keys)]
+        hits = client.execute_command("FT.SEARCH", index_name, "*", *options) if keys else []
+        yield from (fields[1].decode() for fields in hits[2::2])
 
 
 def open_tantivy(directory: Path, titles: Iterator[str]) -> Any:
@@ -104,7 +105,7 @@ def main() -> None:
         return lambda: searcher.search(index.parse_query(text, ["title"]), 10, count=counts_matches)
 
     if directory := arguments.tantivy_directory:
-        index = open_tantivy(directory, list_titles(client, index_name, document_count))
+        index = open_tantivy(directory, list_titles(client, index_name))
         searcher = index.searcher()
         print(f"Tantivy has {searcher.num_docs} documents in {searcher.num_segments} segments")
     print(f"{document_count} documents; microseconds: least mean, greatest mean, p50, p99")
