@@ -92,8 +92,19 @@ pub(crate) fn compute_stem(language: Language, word: &[u8]) -> Cow<'_, [u8]> {
 
 /// Returns the stem of a document's word, if that word is an inflection and not the stem itself.
 pub(crate) fn find_distinct_stem(language: Language, word: &[u8]) -> Option<Cow<'_, [u8]>> {
-    let stem = (word.len() >= MIN_STEMMED_BYTES).then(|| compute_stem(language, word));
+    let may_change = language != Language::English || may_have_english_ending(word);
+    let stem =
+        (word.len() >= MIN_STEMMED_BYTES && may_change).then(|| compute_stem(language, word));
     stem.filter(|stem| **stem != *word)
+}
+
+/// The English stemmer removes a leading apostrophe, and otherwise changes only endings with these last
+/// letters. That spares it every model number.
+fn may_have_english_ending(word: &[u8]) -> bool {
+    word.starts_with(b"'")
+        || word
+            .last()
+            .is_some_and(|byte| b"'cdegilmnrsty".contains(byte))
 }
 
 fn find_algorithm(language: Language) -> Option<Algorithm> {
@@ -151,7 +162,11 @@ mod tests {
                     }
                     alphabet.choose(&mut random).unwrap()
                 }));
-                changed_count += find_distinct_stem(language, word.as_bytes()).iter().count();
+                let is_changed = *compute_stem(language, word.as_bytes()) != *word.as_bytes();
+                if is_changed && language == Language::English {
+                    assert!(may_have_english_ending(word.as_bytes()), "{word}");
+                }
+                changed_count += usize::from(is_changed);
             }
         }
         assert!(changed_count > STEMMED_WORD_COUNT / 2, "{changed_count}");

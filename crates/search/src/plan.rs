@@ -8,7 +8,7 @@ use crate::ranking::collect_statistics;
 use crate::view::{RowLayout, RowSets};
 use bytes::Bytes;
 use smallvec::SmallVec;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use vecgraft_distance::convert_to_score;
 use vecgraft_filter::{CompiledFilter, Expansions, FilterIndex, Scorer, find_field_index};
 use vecgraft_graph::FineDistances;
@@ -61,6 +61,8 @@ pub(crate) struct SearchPlan {
     pub is_ranked: bool,
     /// That of the row field, unless the search is an unfiltered KNN, which seldom needs it.
     pub node_filter: Option<Arc<FilterIndex>>,
+    /// By stripe, from the first use on.
+    slot_filters: OnceLock<Vec<Option<Arc<FilterIndex>>>>,
     /// For `filter`.
     charge: ReplyCharge,
 }
@@ -162,6 +164,7 @@ impl SearchPlan {
             scorer: None,
             is_ranked,
             node_filter,
+            slot_filters: OnceLock::new(),
             charge,
         };
         plan.check_score_aliases(definition)?;
@@ -205,6 +208,21 @@ impl SearchPlan {
                     .and_then(|graph| FineDistances::new(graph, None, vector)),
             };
         }
+    }
+
+    /// Returns the filter index of the documents without a vector in each stripe.
+    pub fn share_slot_filters(
+        &self,
+        store: &Store,
+    ) -> Result<&[Option<Arc<FilterIndex>>], Interruption> {
+        if let Some(filters) = self.slot_filters.get() {
+            return Ok(filters);
+        }
+        let state = store.state.read();
+        self.find_index(&state)?;
+        let stripes = state.keyspace.stripes.iter();
+        let filters = stripes.map(|stripe| stripe.share_slot_filter(self.index_id));
+        Ok(self.slot_filters.get_or_init(|| filters.collect()))
     }
 
     /// Finds the plan's index in a later state.

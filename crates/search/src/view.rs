@@ -85,7 +85,7 @@ impl RowLayout {
     }
 
     pub fn create_sets(self) -> RowSets {
-        vec![RoaringBitmap::new(); self.partition_count]
+        Vec::from_iter((0..self.partition_count).map(|_| RoaringBitmap::new()))
     }
 
     /// Returns the row that a version of a document has if it is a member of the index, or `None`
@@ -194,17 +194,6 @@ impl<'a> PartitionReader<'a> {
         })
     }
 
-    /// Returns the reader of a stripe's partition.
-    fn open_stripe(&self, state: &State, partition_index: usize) -> Self {
-        let stripe = &state.keyspace.stripes[partition_index - 1];
-        let filter = stripe.share_slot_filter(self.plan.index_id).map(Cow::Owned);
-        Self {
-            partition_index,
-            filter,
-            ..*self
-        }
-    }
-
     /// Lets cheaper reads run. Fails if the read was cancelled.
     #[inline]
     pub fn finish_step(&mut self) -> Result<(), Interruption> {
@@ -285,13 +274,27 @@ impl<'a> Partitions<'a> {
             store,
             plan,
             layout,
+            ranges,
             ..
         } = node_reader;
-        let state = store.state.read();
-        plan.find_index(&state)?;
-        let open_stripe = |partition_index| node_reader.open_stripe(&state, partition_index);
-        let mut readers = Vec::from_iter((1..layout.partition_count).map(open_stripe));
-        readers.insert(NODE_PARTITION_INDEX, node_reader);
+        let mut readers = Vec::with_capacity(layout.partition_count);
+        readers.push(node_reader);
+        if layout.partition_count > 1 {
+            let filters = plan.share_slot_filters(store)?.iter();
+            readers.extend(
+                filters
+                    .zip(1..)
+                    .map(|(filter, partition_index)| PartitionReader {
+                        partition_index,
+                        store,
+                        plan,
+                        layout,
+                        filter: filter.as_ref().map(Cow::Borrowed),
+                        ranges,
+                        is_cancelled: false,
+                    }),
+            );
+        }
         Ok(Self(readers))
     }
 
