@@ -3,6 +3,7 @@
 use crate::decision::TableEvidence;
 use crate::probe::{ProbeResult, Prober};
 use crate::query_window::QueryWindow;
+use crate::scan_schedule::{DEFAULT_NODES_PER_PROBE, ScanSchedule};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
@@ -87,6 +88,7 @@ struct TableState {
     stored_probes: VecDeque<StoredProbe>,
     /// The unfiltered queries and the filtered ones, so that neither displace the others.
     windows: [QueryWindow; 2],
+    scan_schedules: [ScanSchedule; 3],
     last_step_time: Option<Instant>,
 }
 
@@ -99,6 +101,8 @@ pub struct CalibrationStep {
 
 /// Measures the tables of one store.
 pub struct Calibrator {
+    /// With more nodes or matches than this, probes share the scans for their ground truth.
+    pub scanned_nodes_per_probe: u32,
     tables: BTreeMap<TableId, TableState>,
     random: SmallRng,
     scratch: SearchScratch,
@@ -108,6 +112,7 @@ pub struct Calibrator {
 impl Default for Calibrator {
     fn default() -> Self {
         Self {
+            scanned_nodes_per_probe: DEFAULT_NODES_PER_PROBE,
             tables: BTreeMap::new(),
             random: SmallRng::seed_from_u64(0),
             scratch: SearchScratch::default(),
@@ -169,12 +174,15 @@ impl Calibrator {
             version,
         } = observation;
         let (state, version) = (self.tables.get_mut(&table.id)?, *version);
+        let mut scan_schedules = std::mem::take(&mut state.scan_schedules);
         let mut prober = Prober {
             store,
             table,
             graph,
             context: &mut self.context,
             scratch: &mut self.scratch,
+            scan_schedules: &mut scan_schedules,
+            scanned_nodes_per_probe: self.scanned_nodes_per_probe,
             // A thread that does not yield keeps a core for a whole scheduler slice, which shows in
             // the tail latency of searches. One that does gets almost no time on a saturated machine.
             pause: match priority {
@@ -213,7 +221,7 @@ impl Calibrator {
                 push_bounded(&mut state.stored_probes, probe, STORED_WINDOW_LENGTH);
             }
         }
-        state.last_step_time = Some(Instant::now());
+        (state.scan_schedules, state.last_step_time) = (scan_schedules, Some(Instant::now()));
         (state.windows.iter_mut()).for_each(|window| window.drop_outdated_results(version));
         let evidence = TableEvidence {
             table_id: table.id,

@@ -22,6 +22,7 @@ mod groups;
 mod measurement;
 mod probe;
 mod query_window;
+mod scan_schedule;
 mod selection;
 #[cfg(test)]
 mod tests;

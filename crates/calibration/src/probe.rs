@@ -1,10 +1,11 @@
 //! Measures the recall of one query at every effort.
 //!
-//! The ground truth is a scan of codes, which follows no link. It is computed for each measurement and
-//! then dropped, so later writes cannot invalidate it.
+//! The ground truth is a scan of codes, which follows no link, or on a large table mostly a wide search.
+//! It is computed for each measurement and then dropped, so later writes cannot invalidate it.
 
 use crate::fine_codes::{FineMissRates, measure_fine_misses};
 use crate::measurement::{Measurement, WIDEST_LEVELS};
+use crate::scan_schedule::ScanSchedule;
 use vecgraft_graph::{FineDistances, Graph, Neighbor, SearchQuery, SearchScratch};
 use vecgraft_model::{Filter, KnnClause, NodeId, Projection, SearchRequest, SearchResponse};
 use vecgraft_search::{ExecuteReads, SearchContext};
@@ -14,6 +15,10 @@ use vecgraft_state::table::Table;
 
 /// No higher effort is tried once a search misses at most this share of what the target allows.
 const NEGLIGIBLE_MISS_SHARE: f32 = 0.4;
+/// The limits of the wide search without a filter. Its budget is a multiple of the fourth root of the nodes.
+const WIDE_EFFORT: u32 = 1600;
+const WIDE_SLACK: f32 = 0.35;
+const WIDE_BUDGET_FACTOR: u32 = 1000;
 
 /// The result for one query.
 #[derive(Clone)]
@@ -35,8 +40,11 @@ pub(crate) struct Prober<'a> {
     pub graph: &'a Graph,
     pub scratch: &'a mut SearchScratch,
     pub context: &'a mut SearchContext,
-    /// Called every few hundred microseconds, except within a filtered search.
+    /// Called every few hundred microseconds, except within a wide or filtered search.
     pub pause: fn(),
+    /// For the stored vectors, the unfiltered queries and the filtered ones.
+    pub scan_schedules: &'a mut [ScanSchedule; 3],
+    pub scanned_nodes_per_probe: u32,
 }
 
 struct ProbeQuery<'a> {
@@ -68,8 +76,7 @@ impl Prober<'_> {
             missed_nodes: Vec::new(),
         };
         let [small_count, large_count] = MEASURED_NEIGHBOR_COUNTS;
-        let levels = EffortLevels::from_level(self.get_first_level());
-        let truth = self.find_neighbors(&mut query, levels, large_count, true)?;
+        let truth = self.find_ground_truth(&mut query)?;
         let measurements = [
             self.measure_misses(&mut query, truth.get(..small_count)?, small_count)?,
             self.measure_misses(&mut query, &truth, large_count)?,
@@ -86,6 +93,70 @@ impl Prober<'_> {
         })
     }
 
+    /// Returns the neighbors for the largest K, nearest first.
+    fn find_ground_truth(&mut self, query: &mut ProbeQuery) -> Option<Vec<Neighbor>> {
+        let (live_count, paid_count) = (
+            self.graph.get_counts().live_count,
+            self.scanned_nodes_per_probe,
+        );
+        if live_count <= paid_count {
+            return self.scan_nodes(query);
+        }
+        self.context.estimated_match_count = None;
+        let found = self.search_widely(query, live_count)?;
+        let node_count = (self.context.estimated_match_count).unwrap_or(live_count.into());
+        let paid_share = (f64::from(paid_count) / node_count) as f32;
+        if paid_share >= 1.0 {
+            return self.scan_nodes(query);
+        }
+        let kind_index =
+            usize::from(query.source_node.is_none()) + usize::from(query.request.is_some());
+        if !self.scan_schedules[kind_index]
+            .count_probe(paid_share, self.table.options.target_recall)
+        {
+            return Some(found);
+        }
+        let truth = self.scan_nodes(query)?;
+        let [small_rate, large_rate] = MEASURED_NEIGHBOR_COUNTS.map(|count| {
+            let truth = &truth[..count.min(truth.len())];
+            count_missed_neighbors(self.table, truth, &found) as f32 / count as f32
+        });
+        self.scan_schedules[kind_index].record_check(small_rate.midpoint(large_rate));
+        Some(truth)
+    }
+
+    fn scan_nodes(&mut self, query: &mut ProbeQuery) -> Option<Vec<Neighbor>> {
+        let levels = EffortLevels::from_level(self.get_first_level());
+        self.find_neighbors(query, levels, MEASURED_NEIGHBOR_COUNTS[1], true)
+    }
+
+    /// Finds almost all true neighbors, in a time that grows far slower than the table.
+    fn search_widely(&mut self, query: &mut ProbeQuery, live_count: u32) -> Option<Vec<Neighbor>> {
+        let (levels, [_, neighbor_count]) = (
+            EffortLevels::from_level(WIDEST_LEVELS.beam),
+            MEASURED_NEIGHBOR_COUNTS,
+        );
+        if query.request.is_some() {
+            return self.find_neighbors(query, levels, neighbor_count, false);
+        }
+        let budget = WIDE_BUDGET_FACTOR * live_count.isqrt().isqrt();
+        let wide_query = SearchQuery {
+            vector: query.vector,
+            result_count: neighbor_count,
+            effort: WIDE_EFFORT,
+            slack: WIDE_SLACK,
+            budget,
+            escalation_budget: budget,
+            excluded: query.source_node,
+            ..SearchQuery::default()
+        };
+        Some(
+            self.graph
+                .search(wide_query, self.table, self.scratch)
+                .to_vec(),
+        )
+    }
+
     fn get_first_level(&self) -> u8 {
         let levels = EffortLevels::from_target_recall(self.table.options.target_recall);
         levels.beam.min(WIDEST_LEVELS.beam)
@@ -99,18 +170,12 @@ impl Prober<'_> {
         neighbor_count: usize,
     ) -> Option<Measurement> {
         let (table, first_level) = (self.table, self.get_first_level());
-        let last_distance = truth.last()?.distance;
         let mut count_misses = |levels| {
             let found = self.find_neighbors(query, levels, neighbor_count, false)?;
-            // A neighbor that was deleted since the ground truth was computed is not missed.
-            let live_nodes = (truth.iter().map(|neighbor| neighbor.node))
-                .filter(|&node| table.get_label(node).is_some());
-            // A tie with the last true neighbor counts as found.
-            let near_neighbors = found.iter().filter(|found| found.distance <= last_distance);
-            let miss_count = (live_nodes.clone().count()).saturating_sub(near_neighbors.count());
+            let miss_count = count_missed_neighbors(table, truth, &found);
             let is_missed = |&node: &NodeId| found.iter().all(|found| found.node != node);
             if miss_count > 0 {
-                query.missed_nodes.extend(live_nodes.filter(is_missed));
+                (query.missed_nodes).extend(list_live_nodes(table, truth).filter(is_missed));
             }
             Some(miss_count as u8)
         };
@@ -199,4 +264,19 @@ impl Prober<'_> {
         neighbors.truncate(neighbor_count);
         Some(neighbors)
     }
+}
+
+fn list_live_nodes(table: &Table, neighbors: &[Neighbor]) -> impl Iterator<Item = NodeId> {
+    (neighbors.iter().map(|neighbor| neighbor.node)).filter(|&node| table.get_label(node).is_some())
+}
+
+/// A neighbor that was deleted since `truth` was computed is not missed, and a tie with the last true
+/// neighbor counts as found.
+fn count_missed_neighbors(table: &Table, truth: &[Neighbor], found: &[Neighbor]) -> usize {
+    let is_near = |found: &&Neighbor| {
+        truth
+            .last()
+            .is_some_and(|last| found.distance <= last.distance)
+    };
+    (list_live_nodes(table, truth).count()).saturating_sub(found.iter().filter(is_near).count())
 }

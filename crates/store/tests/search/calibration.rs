@@ -93,6 +93,27 @@ fn report_the_recall_of_traffic_with_a_frequent_query() {
 }
 
 #[test]
+fn report_the_recall_when_probes_share_their_scans() {
+    let mut fixture = create_fixture(15_000, LOW_TARGET_RECALL);
+    fixture.calibrator.scanned_nodes_per_probe = 500;
+    fixture.commit_calibration();
+    let queries = generate_queries(200);
+    let mut measure_mean_recall = || {
+        let recalls = queries.iter().map(|query| measure_recall(&fixture, query));
+        let recall = recalls.sum::<f32>() / queries.len() as f32;
+        fixture.commit_due_calibrations();
+        recall
+    };
+    // The first samples end the starting effort.
+    let [_, true_recall] = [(); 2].map(|()| measure_mean_recall());
+    let measured_recall = fixture.get_vector_info().measured_recall.unwrap();
+    assert!(
+        true_recall < 0.99 && (measured_recall - true_recall).abs() < 0.01,
+        "measured_recall is {measured_recall}: expected {true_recall}"
+    );
+}
+
+#[test]
 fn repair_a_frequent_query_at_no_cost_to_the_others() {
     let mut fixture = create_fixture(15_000, 0.9);
     fixture.commit_calibration();
