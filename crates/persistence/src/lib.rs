@@ -15,6 +15,7 @@
 
 mod backup;
 mod checkpoints;
+mod chunk_readers;
 mod data_directory;
 mod error;
 mod history_file;

@@ -1,6 +1,6 @@
 //! Keeps a checkpoint or backup from disturbing commits and searches.
 //!
-//! The writer is one thread with one direct write in flight, and it sleeps in proportion to the
+//! The writer is one thread with up to 512 KiB of direct writes in flight, and it sleeps in proportion to the
 //! time that it worked. That bounds its share of a core and of any disk, without a rate to tune.
 //! It does not sleep while it is behind the log, which cannot be purged until the write ends.
 

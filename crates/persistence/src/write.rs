@@ -1,6 +1,7 @@
 //! Writes the files of one snapshot of a store that keeps applying records.
 
 use crate::PersistenceError;
+use crate::chunk_readers::{choose_thread_count, copy_chunks};
 use crate::manifest_file::{CheckpointManifest, VectorFile};
 use crate::pacing::Pacer;
 use crate::section_file::{Section, SectionWriter};
@@ -84,15 +85,20 @@ fn write_sections(
             .sum();
         pacer.begin_step("checkpoint_write_section")?;
         let path = directory.join(section.get_file_name(manifest.id));
-        writers.push((SectionWriter::create(&path, estimated_bytes)?, chunk_ids));
+        let writer = SectionWriter::create(&path, estimated_bytes)?;
+        writers.push((writer, chunk_ids, choose_thread_count(estimated_bytes)));
     }
-    let mut bytes = Vec::new();
-    for (mut writer, chunk_ids) in writers {
-        for chunk_id in chunk_ids {
-            store.read_chunk(snapshot, chunk_id, &mut bytes)?;
-            let location = writer.append_chunk(&bytes, pacer)?;
-            manifest.chunks.push((chunk_id, location));
-        }
+    for (mut writer, chunk_ids, thread_count) in writers {
+        copy_chunks::<_, PersistenceError>(
+            &chunk_ids,
+            thread_count,
+            |chunk_id, bytes| Ok(store.read_chunk(snapshot, chunk_id, bytes).map(drop)?),
+            |chunk_id, bytes| {
+                let location = writer.append_chunk(bytes, pacer)?;
+                manifest.chunks.push((chunk_id, location));
+                Ok(())
+            },
+        )?;
         writer.finish(pacer)?;
     }
     Ok(())

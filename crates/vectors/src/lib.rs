@@ -7,6 +7,7 @@
 mod absent_slots;
 mod buffered_vectors;
 mod checksums;
+mod concurrent_writes;
 mod config;
 mod disk_rows;
 mod error;

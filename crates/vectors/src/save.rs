@@ -3,6 +3,7 @@
 //! Invariant: a table writes only to the file named by its own `file_id`. The id is random unless
 //! the table was restored from that file, so a table from a sync never touches an older file.
 
+use crate::concurrent_writes::run_writes;
 use crate::memory_rows::{BLOCKS_PER_WORD, MemoryRows};
 use crate::released_groups::is_zero;
 use crate::table::Rows;
@@ -19,6 +20,8 @@ use vecgraft_model::NodeId;
 const BATCH_BLOCK_COUNT: usize = 2048;
 /// Blocks in one write. A log fsync can be queued behind one such write.
 const MAX_WRITE_BLOCK_COUNT: usize = 128;
+/// Writes of up to this many blocks run concurrently, as many as make up one of the maximum size.
+const MAX_SHORT_BLOCK_COUNT: usize = 8;
 
 /// Lets the caller order, pace and cancel a save. An error from either method ends it.
 pub trait SaveControl {
@@ -253,7 +256,7 @@ fn write_dirty_blocks(
         let blocks: Vec<_> = (block_indexes.iter().zip(copies.chunks(BLOCK_BYTES)))
             .map(|(block_index, copy)| (*block_index, is_zero(copy)))
             .collect();
-        let mut remaining_copies = &*copies;
+        let (mut remaining_copies, mut short_writes) = (&*copies, Vec::new());
         for run in blocks.chunk_by(|left, right| (left.0 + 1, left.1) == *right) {
             let (first_index, is_hole) = run[0];
             let mut offset = HEADER_BYTES + (first_index * BLOCK_BYTES) as u64;
@@ -263,11 +266,23 @@ fn write_dirty_blocks(
                 control.pace_write(BLOCK_BYTES)?;
                 continue;
             }
+            if run.len() <= MAX_SHORT_BLOCK_COUNT {
+                short_writes.push((bytes, offset));
+                continue;
+            }
             for part in bytes.chunks(MAX_WRITE_BLOCK_COUNT * BLOCK_BYTES) {
                 file.write_uncached(part, offset)?;
                 control.pace_write(part.len())?;
                 offset += part.len() as u64;
             }
+        }
+        let short_bytes = short_writes.iter().map(|(bytes, _)| bytes.len()).sum();
+        if short_bytes > 0 {
+            let max_thread_count = MAX_WRITE_BLOCK_COUNT / MAX_SHORT_BLOCK_COUNT;
+            run_writes(short_writes, max_thread_count, |(bytes, offset), _| {
+                file.write_uncached(bytes, offset)
+            })?;
+            control.pace_write(short_bytes)?;
         }
     }
 }

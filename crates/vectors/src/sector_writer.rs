@@ -10,20 +10,16 @@
 //!   page's old bytes. The kernel drops that page when the write ends, but only if it is clean: a
 //!   dirty one would put the old bytes back on the disk. See `journal/disk-mode-writes.md`.
 
+use crate::concurrent_writes::run_writes;
 use crate::released_groups::is_zero;
 use crate::vector_file::FileLayout;
-use parking_lot::Mutex;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::{io, thread};
-use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES, BlockFile};
-use vecgraft_threads::roles::VECTOR_WRITER;
+use vecgraft_disk::{BLOCK_BYTES, BlockFile};
 
 /// A run of slots is split after this many bytes. A log fsync can be queued behind one such write.
 const MAX_WRITE_BYTES: u64 = 512 << 10;
-/// The queue depth grows with the backlog, so that a flush takes this many disk latencies even
-/// behind a deep queue of searches' reads.
-const WRITES_PER_THREAD: usize = 64;
 /// Bounds the writes that are queued ahead of a log fsync.
 const MAX_THREAD_COUNT: usize = 128;
 
@@ -93,35 +89,18 @@ fn write_runs_directly(
     runs: Vec<Run>,
     finish_run: impl Fn(&[SlotWrite]) + Sync,
 ) -> io::Result<()> {
-    let thread_count = runs.len().div_ceil(WRITES_PER_THREAD);
-    let runs = Mutex::new(runs.into_iter());
-    let take_run = || runs.lock().next();
-    let write_runs = || {
-        let mut buffer = AlignedBuffer::default();
-        while let Some((sectors, run)) = take_run() {
-            let bytes = buffer.get_bytes_mut((sectors.end - sectors.start) as usize);
-            if bytes.len() > run.len() * layout.vector_bytes {
-                file.read_uncached(bytes, sectors.start)?;
-            }
-            for (slot_index, vector) in run {
-                let offset = (layout.get_slot_offset(*slot_index) - sectors.start) as usize;
-                bytes[offset..][..vector.len()].copy_from_slice(vector);
-            }
-            file.write_uncached(bytes, sectors.start)?;
-            finish_run(run);
+    run_writes(runs, MAX_THREAD_COUNT, |(sectors, run), buffer| {
+        let bytes = buffer.get_bytes_mut((sectors.end - sectors.start) as usize);
+        if bytes.len() > run.len() * layout.vector_bytes {
+            file.read_uncached(bytes, sectors.start)?;
         }
+        for (slot_index, vector) in run {
+            let offset = (layout.get_slot_offset(*slot_index) - sectors.start) as usize;
+            bytes[offset..][..vector.len()].copy_from_slice(vector);
+        }
+        file.write_uncached(bytes, sectors.start)?;
+        finish_run(run);
         Ok(())
-    };
-    thread::scope(|scope| {
-        // If a thread cannot be started, the others do its work.
-        let spawn_thread = |_| VECTOR_WRITER.spawn_scoped(scope, write_runs).ok();
-        let threads: Vec<_> = (1..thread_count.min(MAX_THREAD_COUNT))
-            .map_while(spawn_thread)
-            .collect();
-        let result = write_runs();
-        (threads.into_iter())
-            .map(|thread| thread.join().expect("a writer thread must not panic"))
-            .fold(result, Result::and)
     })
 }
 
@@ -154,7 +133,9 @@ mod tests {
     use rand::rngs::SmallRng;
     use rand::{RngExt, SeedableRng};
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+    use std::thread;
     use tempfile::TempDir;
+    use vecgraft_disk::AlignedBuffer;
     use vecgraft_model::TableId;
 
     /// Creates a file of `slot_count` zero vectors, none of them cached if direct I/O is supported.
