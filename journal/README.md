@@ -67,6 +67,7 @@ product as it is.
 - [The traversal loop at 20M: page walks, and bursts of prefetches](traversal-page-walks.md)
 - [Choosing the search effort](calibration.md)
 - [Calibration that a minority cannot make costly](stable-calibration.md)
+- [Ground truth without a scan for each probe](bounded-ground-truth.md)
 - [Filtered search](filtered-search.md)
 - [Cells and sketches for sparse matches](cells.md)
 - [Convergence, links between clusters, and the recall promise measured as a whole](recall-convergence.md)
@@ -89,6 +90,7 @@ product as it is.
 - [Documents: one byte string in a dense slab, found by linear hashing](document-storage.md)
 - [The log on disk](log-segments.md)
 - [Checkpoints](checkpoints.md)
+- [What grew with the table](growth-to-100m.md)
 - [Vectors on disk](disk-mode-vectors.md)
 - [Redo and following in disk mode](disk-mode-writes.md)
 - [Resident memory under mixed writes](resident-memory.md)

@@ -2,9 +2,10 @@
 //!
 //! The first write to a huge page zeroes it, which takes up to 10 ms on a virtual machine. Every
 //! queued write would wait for that, so another thread takes the faults of a growing table.
+#![allow(unsafe_code)]
 
 use crate::HUGE_PAGE_BYTES;
-use memmap2::{Advice, MmapOptions, MmapRaw};
+use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,6 +14,8 @@ use std::sync::Arc;
 /// `MAX_PREFAULT_BYTES`.
 const PREFAULT_DIVISOR: usize = 32;
 const MAX_PREFAULT_BYTES: usize = 8 * HUGE_PAGE_BYTES;
+/// Freeing this many bytes blocks `mmap` in this process for about a millisecond.
+const UNMAP_STEP_BYTES: usize = 16 * HUGE_PAGE_BYTES;
 
 pub struct Segment {
     mapping: Arc<MmapRaw>,
@@ -71,6 +74,22 @@ impl Segment {
             populate_in_background(self.mapping.clone(), start..end);
         }
         (self.offsets.end).min(used_bytes + spare_bytes.max(HUGE_PAGE_BYTES) / 2)
+    }
+
+    pub fn unmap_gradually(self) {
+        let mapped_bytes = self.mapping.len();
+        for start in (self.get_padding_bytes()..mapped_bytes).step_by(UNMAP_STEP_BYTES) {
+            let (advice, byte_count) = (
+                UncheckedAdvice::DontNeed,
+                UNMAP_STEP_BYTES.min(mapped_bytes - start),
+            );
+            // SAFETY: The range lies in the mapping, and `self` is owned, so nothing reads its bytes again.
+            // After an error, the drop of the mapping frees them.
+            let _ = unsafe {
+                self.mapping
+                    .unchecked_advise_range(advice, start, byte_count)
+            };
+        }
     }
 
     /// Returns the bytes of the mapping before its first huge page.

@@ -286,7 +286,12 @@ pub fn recode_centroids(
 ) -> Vec<CentroidChange> {
     let recode_centroid = |averager: &mut Averager, cell: usize| {
         let radius = centroids.get_radius(cell)?;
-        let nodes = members.list_members(cell as CellId, MAX_AVERAGED_COUNT, node_limit);
+        // Deletes leave pages partly used.
+        let page_count = 2 * MAX_AVERAGED_COUNT / PAGE_ENTRY_COUNT;
+        let nodes = members.list_members(cell as CellId, page_count, node_limit);
+        nodes
+            .iter()
+            .for_each(|&node| next_codes.prefetch_code(node));
         let mean = (!nodes.is_empty()).then(|| averager.compute_mean(nodes.into_iter()))?;
         Some(CentroidChange::new(cell as CellId, &mean, radius))
     };

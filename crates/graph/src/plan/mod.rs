@@ -236,13 +236,7 @@ impl Graph {
                 .iter()
                 .map(|&(node, state)| Edit::new_state(node, state)),
         );
-        if let Some((node, _)) = request
-            .inserts
-            .iter()
-            .rfind(|(node, _)| node.0 < view.header.counts.slot_count)
-        {
-            header.allocation_cursor = node.0 + 1;
-        }
+        header.allocation_cursor = base.advance_allocation_cursor(&batch.points.nodes);
         sweep::begin_due_sweep(&batch, &findings, &mut header);
         let training_step = retraining::plan_training_step(
             &batch,

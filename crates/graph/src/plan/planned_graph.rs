@@ -18,6 +18,8 @@ use vecgraft_model::NodeId;
 
 /// One slot in this many may stay free, which bounds the mean scan for a free slot.
 const MAX_MEAN_FREE_GAP: u32 = 256;
+/// One plan scans at most this many slots for free ones, about 1 ms, and then takes new slots.
+const MAX_SCANNED_SLOT_COUNT: u32 = 1 << 20;
 /// Edits that one task checks: about 40 µs of work.
 const TASK_EDIT_COUNT: usize = 1024;
 
@@ -71,10 +73,30 @@ impl<'a> PlannedGraph<'a> {
             + states.filter(|&&(_, state)| state == FREE).count() as u32;
         (allocation_cursor..counts.slot_count)
             .chain(0..allocation_cursor)
+            .take(MAX_SCANNED_SLOT_COUNT as usize)
             .filter(move |&node| rows.get_state(node) == FREE && pending.find_state(node).is_none())
             .take(counts.get_free_count().saturating_sub(omitted_count) as usize)
             .chain(counts.slot_count..u32::MAX - 1)
             .map(NodeId)
+    }
+
+    /// Returns where the scan for free slots continues after a batch that has taken `nodes` from it.
+    pub(super) fn advance_allocation_cursor(&self, nodes: &[u32]) -> u32 {
+        let Header {
+            counts,
+            allocation_cursor,
+            ..
+        } = self.view.header;
+        if counts.slot_count > MAX_SCANNED_SLOT_COUNT
+            && counts.get_free_count() as usize
+                > nodes.len() + (counts.slot_count / MAX_MEAN_FREE_GAP) as usize
+            && nodes.last().is_some_and(|&node| node >= counts.slot_count)
+        {
+            let scan_end = u64::from(allocation_cursor) + u64::from(MAX_SCANNED_SLOT_COUNT);
+            return (scan_end % u64::from(counts.slot_count)) as u32;
+        }
+        (nodes.iter().rfind(|&&node| node < counts.slot_count))
+            .map_or(allocation_cursor, |node| node + 1)
     }
 
     /// Fails if [`Graph::apply`] would after `set_code` for each of `inserts`, and otherwise returns

@@ -22,6 +22,11 @@ const ROWS_PER_DELETE: usize = 50;
 /// Rows swept per batch that has clients, and per idle batch.
 const BUSY_ROW_COUNT: usize = 16;
 const IDLE_ROW_COUNT: usize = 2048;
+/// The most slots that a batch frees, at about 2 µs each: for each delete, and for a batch with clients
+/// or without. Updates of a few keys leave long runs of dead slots.
+const RELEASES_PER_DELETE: usize = 8;
+const BUSY_RELEASE_COUNT: usize = 256;
+const IDLE_RELEASE_COUNT: usize = 2048;
 /// The rows of one job, with codes and without. A row that is linked again then reads full vectors.
 const JOB_ROW_COUNTS: [usize; 2] = [64, 8];
 /// A plan takes at most this many rows, and twice those that it pays for, which bounds its duration.
@@ -41,12 +46,11 @@ pub struct SweepStep {
 
 pub fn plan_sweep_step(batch: &Batch<'_>, queues: &mut Queues) -> SweepStep {
     let (rows, counts) = (&batch.graph.rows, batch.view.header.counts);
-    let row_count = ROWS_PER_DELETE * batch.deleted_nodes.len()
-        + if batch.is_idle() {
-            IDLE_ROW_COUNT
-        } else {
-            BUSY_ROW_COUNT
-        };
+    let (base_row_count, base_release_count) = match batch.is_idle() {
+        true => (IDLE_ROW_COUNT, IDLE_RELEASE_COUNT),
+        false => (BUSY_ROW_COUNT, BUSY_RELEASE_COUNT),
+    };
+    let row_count = base_row_count + ROWS_PER_DELETE * batch.deleted_nodes.len();
     let budget = row_count * ROW_COST;
     let mut step = SweepStep::default();
     match batch.view.header.sweep {
@@ -92,9 +96,11 @@ pub fn plan_sweep_step(batch: &Batch<'_>, queues: &mut Queues) -> SweepStep {
             };
         }
         Sweep::Releasing { cursor: start, end } => {
-            let cursor = (start as usize + budget).min(end as usize) as u32;
-            step.released_nodes
-                .extend((start..cursor).filter(|&node| batch.is_expiring(node)));
+            let max_cursor = (start as usize + budget).min(end as usize) as u32;
+            let max_count = base_release_count + RELEASES_PER_DELETE * batch.deleted_nodes.len();
+            let mut nodes = (start..max_cursor).filter(|&node| batch.is_expiring(node));
+            step.released_nodes.extend(nodes.by_ref().take(max_count));
+            let cursor = nodes.next().unwrap_or(max_cursor);
             if cursor < end {
                 step.next_sweep = Sweep::Releasing { cursor, end };
             }

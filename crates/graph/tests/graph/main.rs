@@ -16,5 +16,6 @@ mod pending;
 mod precision;
 mod recall;
 mod replication;
+mod slot_reuse;
 mod small_cases;
 mod uneven_scales;
