@@ -117,14 +117,14 @@ impl Filter {
     }
 
     /// Returns false only if no term has several words, or is compared with the whole vocabulary.
-    pub fn may_have_phrase(&self) -> bool {
+    pub fn may_scan_text(&self) -> bool {
         match self {
             Self::Text { phrase, form, .. } => {
                 matches!(form, TextForm::Partial(_))
                     || !phrase.iter().all(u8::is_ascii_alphanumeric)
             }
             Self::PartialTag { .. } => true,
-            _ => self.get_operands().iter().any(Self::may_have_phrase),
+            _ => self.get_operands().iter().any(Self::may_scan_text),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Text scores, and a parsed `FT.HYBRID` request.
 
-use crate::{AggregateResponse, Pipeline, SearchRequest};
+use crate::{AggregateResponse, Analyzer, IndexDefinition, Pipeline, SearchRequest};
 use bytes::Bytes;
 use std::time::Duration;
 
@@ -45,6 +45,20 @@ pub enum ScoreUse {
 pub struct Scoring {
     pub function: ScoreFunction,
     pub usage: ScoreUse,
+}
+
+impl SearchRequest {
+    /// Returns whether text scores order the hits.
+    pub fn is_ranked(&self, definition: &IndexDefinition) -> bool {
+        match self.scoring.usage {
+            ScoreUse::None => false,
+            _ if self.limit == 0 || self.sort_order.is_some() || self.has_vector_clause() => false,
+            ScoreUse::DefaultOrder => {
+                definition.options.analyzer != Analyzer::Version1 && self.filter.has_scored_text()
+            }
+            ScoreUse::Order | ScoreUse::Reply | ScoreUse::Field => true,
+        }
+    }
 }
 
 /// How `FT.HYBRID` computes a document's score from its two results.

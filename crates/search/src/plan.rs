@@ -79,7 +79,7 @@ impl SearchPlan {
     ) -> Result<Self, ReadError> {
         let definition = &*index.definition;
         let mut charge = ReplyCharge::default();
-        let is_ranked = is_ranked(request, definition);
+        let is_ranked = request.is_ranked(definition);
         let is_scored = is_ranked || has_score_output(request);
         if request.scoring.function == ScoreFunction::Bm25Normalized
             && is_scored
@@ -321,18 +321,6 @@ impl SearchPlan {
 
 fn has_score_output(request: &SearchRequest) -> bool {
     matches!(request.scoring.usage, ScoreUse::Reply | ScoreUse::Field) && request.limit > 0
-}
-
-fn is_ranked(request: &SearchRequest, definition: &IndexDefinition) -> bool {
-    let has_other_order = || request.sort_order.is_some() || request.has_vector_clause();
-    match request.scoring.usage {
-        ScoreUse::None => false,
-        _ if request.limit == 0 || has_other_order() => false,
-        ScoreUse::DefaultOrder => {
-            definition.options.analyzer != Analyzer::Version1 && request.filter.has_scored_text()
-        }
-        ScoreUse::Order | ScoreUse::Reply | ScoreUse::Field => true,
-    }
 }
 
 /// Returns the number of the index in the current catalog, which may be newer than the pinned one.

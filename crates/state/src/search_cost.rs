@@ -57,11 +57,11 @@ pub fn is_traversal_useful(table: &Table, live_count: u32, beam_width: f64) -> b
 }
 
 impl Store {
-    /// Returns whether `request` may wait for the disk or is likely to be long. A `KNN` search is not long just
-    /// because it has a filter.
+    /// Returns whether `request` may wait for the disk or is likely to be long. A `KNN` or a ranked search is not
+    /// long just because it has a filter.
     pub fn is_expensive_search(&self, request: &SearchRequest) -> bool {
-        // A phrase is checked against the text of each candidate, which can have any length.
-        if request.filter.may_have_phrase() {
+        // The text of a phrase's candidate can have any length, and a vocabulary any size.
+        if request.filter.may_scan_text() {
             return true;
         }
         let state = self.state.read();
@@ -84,6 +84,8 @@ impl Store {
             && let Some(table) = index.table_ids[field_index].and_then(|id| state.find_table(id))
         {
             estimate_knn_bytes(&state, table, knn)
+        } else if request.is_ranked(&index.definition) {
+            (request.offset.saturating_add(request.limit) as u64).saturating_mul(HIT_BYTES)
         } else {
             let keyspace = &state.keyspace;
             let node_filters = (index.table_ids.iter().flatten())
@@ -96,7 +98,7 @@ impl Store {
                 .sum();
             document_count * DOCUMENT_BYTES
         };
-        byte_count + term_count * TERM_BYTES > EXPENSIVE_BYTE_COUNT
+        byte_count.saturating_add(term_count * TERM_BYTES) > EXPENSIVE_BYTE_COUNT
     }
 }
 
