@@ -1,10 +1,9 @@
 //! Plans the graph of each vector table for the slots that a batch takes and releases. It needs no lock.
 
-use crate::graph_jobs::spawn_jobs;
+use crate::graph_jobs::{JobPool, spawn_jobs};
 use crate::record_size::MAX_BATCH_BYTES;
 use crate::training::Trainer;
 use crate::{NeighborHints, PlanError};
-use rayon::ThreadPool;
 use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,7 +19,7 @@ pub(crate) struct GraphInputs<'a> {
     pub hints: &'a NeighborHints,
     pub trainer: &'a Trainer,
     /// Runs the background jobs. Without it, each plan runs its own.
-    pub job_pool: Option<&'a ThreadPool>,
+    pub job_pool: Option<&'a JobPool>,
     /// Receives those of the planned deltas.
     pub effects: Vec<(TableId, DeltaEffects)>,
     /// The table whose graph's background work comes first.
