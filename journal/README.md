@@ -53,6 +53,8 @@ product as it is.
 - [Searching a batch's neighbors ahead of its plan](write-lookahead.md)
 - [Shortening the serial path of a small batch](write-serial-path.md)
 - [Planning batches while earlier ones commit](planning-ahead.md)
+- [Pacing batches on small machines](batch-pacing.md)
+- [Planning a graph ahead of its deltas, and cheaper inserts](graph-jobs.md)
 - [A record carries only the fields that changed](document-patches.md)
 - [Unindexed fields in slots of vector tables](payload-slots.md)
 - [Pruning on interleaved codes](graph-pruning.md)
@@ -68,6 +70,7 @@ product as it is.
 - [Choosing the search effort](calibration.md)
 - [Calibration that a minority cannot make costly](stable-calibration.md)
 - [Ground truth without a scan for each probe](bounded-ground-truth.md)
+- [Recall of far queries in a large index](far-queries.md)
 - [Filtered search](filtered-search.md)
 - [Cells and sketches for sparse matches](cells.md)
 - [Convergence, links between clusters, and the recall promise measured as a whole](recall-convergence.md)
