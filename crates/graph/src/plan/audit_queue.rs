@@ -33,6 +33,9 @@ const JOB_NODE_COUNT: usize = 16;
 const BUSY_NODE_COUNT: f32 = 2.0;
 /// A write that arrives during an idle step waits for this many searches, about 1 ms.
 const IDLE_NODES_PER_THREAD: usize = 64;
+/// The pass over a larger graph can take minutes, so its idle steps leave most cores to searches.
+const MAX_SHORT_PASS_SLOT_COUNT: u32 = 1 << 20;
+const CORES_PER_IDLE_THREAD: usize = 4;
 /// With more unaudited inserts than this, a plan runs its share of the audits itself.
 const MAX_PRIORITY_NODE_COUNT: usize = 1 << 16;
 /// A prime above any slot count, so that the pass visits every slot. Its order is scattered, so
@@ -152,8 +155,12 @@ impl Audits {
             .clamp(MIN_BUSY_SLOTS_PER_WRITE, SLOTS_PER_WRITE as f32);
         // A sweep or new codes would change the results.
         let is_settled = view.header.sweep == Sweep::Idle && view.next_codes.is_none();
+        let idle_thread_count = match view.header.counts.slot_count > MAX_SHORT_PASS_SLOT_COUNT {
+            true => rayon::current_num_threads().div_ceil(CORES_PER_IDLE_THREAD),
+            false => rayon::current_num_threads(),
+        };
         let node_count = match batch.is_idle() && is_settled {
-            true => (IDLE_NODES_PER_THREAD * rayon::current_num_threads()) as f32,
+            true => (IDLE_NODES_PER_THREAD * idle_thread_count) as f32,
             false => {
                 (self.priority_nodes.len() - old_count) as f32
                     + slots_per_write * write_count as f32
