@@ -2,13 +2,14 @@
 //! a compressor finds similar bytes together.
 //!
 //! ```text
-//! packed = string(entry*) string((field_header payload)*)*    the value columns
-//! entry  = varint(byte_count << 1) document
-//!        | varint(byte_count << 1 | 1) string(header)
+//! packed = string(entry*) string(value*)*    the value columns
+//! entry  = varint(byte_count << 1) document | 0x01 header
+//! value  = field_header content | 0x01 u32 slot
 //! ```
 //!
 //! The second form has the field names of the last document in the first form. The value of its field
-//! `n` is the next one in column `n % VALUE_COLUMN_COUNT`. `byte_count` is that of the whole document.
+//! `n` is the next one in column `n % VALUE_COLUMN_COUNT`. The second form of a value repeats the
+//! column's last vector field or payload layout, with another last slot.
 
 use vecgraft_state::document::Document;
 use vecgraft_state::varint::{push_string, push_varint, take_bytes, take_string, take_varint};
@@ -17,6 +18,10 @@ use vecgraft_state::varint::{push_string, push_varint, take_bytes, take_string, 
 const VALUE_COLUMN_COUNT: usize = 16;
 /// Copying this many bytes takes two instructions, where a copy of variable length is a call.
 const SHORT_COPY_BYTES: usize = 16;
+
+/// Begins the second form of an entry or of a value. No valid field has this header.
+const SHORT_FORM_TAG: u8 = 1;
+const SLOT_BYTES: usize = size_of::<u32>();
 
 /// Moves `byte_count` bytes from `input` to `output`.
 #[inline(always)]
@@ -33,9 +38,45 @@ fn move_bytes(input: &mut &[u8], byte_count: usize, output: &mut Vec<u8>) -> Opt
     Some(())
 }
 
+/// Returns an encoded value without its last slot, if it has one.
 #[inline(always)]
-fn move_value(input: &mut &[u8], output: &mut Vec<u8>) -> Option<()> {
-    move_bytes(input, take_value(&mut { *input })?.len(), output)
+fn strip_slot(value: &[u8]) -> Option<&[u8]> {
+    let (prefix, _) = value.split_last_chunk::<SLOT_BYTES>()?;
+    (prefix.first()? & 1 == 1).then_some(prefix)
+}
+
+/// `last_prefix` is the last result of [`strip_slot`] in the column.
+#[inline(always)]
+fn pack_value<'a>(
+    fields: &mut &'a [u8],
+    last_prefix: &mut &'a [u8],
+    column: &mut Vec<u8>,
+) -> Option<()> {
+    let value = take_value(&mut { *fields })?;
+    if let Some(prefix) = strip_slot(value)
+        && std::mem::replace(last_prefix, prefix) == prefix
+    {
+        column.push(SHORT_FORM_TAG);
+        *fields = &fields[prefix.len()..];
+        return move_bytes(fields, SLOT_BYTES, column);
+    }
+    move_bytes(fields, value.len(), column)
+}
+
+#[inline(always)]
+fn unpack_value<'a>(
+    column: &mut &'a [u8],
+    last_prefix: &mut &'a [u8],
+    output: &mut Vec<u8>,
+) -> Option<()> {
+    if let Some(slot_bytes) = column.strip_prefix(&[SHORT_FORM_TAG]) {
+        *column = slot_bytes;
+        output.extend_from_slice(last_prefix);
+        return move_bytes(column, SLOT_BYTES, output);
+    }
+    let value = take_value(&mut { *column })?;
+    *last_prefix = strip_slot(value).unwrap_or(last_prefix);
+    move_bytes(column, value.len(), output)
 }
 
 /// Removes one encoded item from `input` by calling `take`, and returns the item's bytes.
@@ -83,7 +124,8 @@ impl<'a> FieldNames<'a> {
         let parts @ (_, mut fields) = Document::split_header(document)?;
         for &(name, length) in &self.names {
             let is_equal = (fields.split_off(..length)?.iter().zip(name)).all(|(a, b)| a == b);
-            is_equal.then(|| take_value(&mut fields))??;
+            (is_equal && fields.first() != Some(&SHORT_FORM_TAG))
+                .then(|| take_value(&mut fields))??;
         }
         fields.is_empty().then_some(parts)
     }
@@ -100,19 +142,24 @@ impl DocumentPacker {
     /// Replaces a key range by its packed form. Returns the offset at which each column ends.
     pub fn pack_chunk(&mut self, chunk: &mut Vec<u8>) -> Vec<usize> {
         let (mut names, mut input) = (FieldNames::default(), &chunk[..]);
+        let mut last_prefixes = [&[][..]; VALUE_COLUMN_COUNT];
         while let Some(document) = take_string(&mut input) {
-            let tag = (document.len() as u64) << 1;
             let Some((header, mut fields)) = names.match_document(document) else {
-                push_varint(&mut self.entries, tag);
+                push_varint(&mut self.entries, (document.len() as u64) << 1);
                 self.entries.extend_from_slice(document);
                 names.collect_names(document);
                 continue;
             };
-            push_varint(&mut self.entries, tag | 1);
-            push_string(&mut self.entries, header);
+            self.entries.push(SHORT_FORM_TAG);
+            self.entries.extend_from_slice(header);
             for (index, &(_, length)) in names.names.iter().enumerate() {
                 fields = &fields[length..];
-                move_value(&mut fields, &mut self.columns[index % VALUE_COLUMN_COUNT]);
+                let index = index % VALUE_COLUMN_COUNT;
+                pack_value(
+                    &mut fields,
+                    &mut last_prefixes[index],
+                    &mut self.columns[index],
+                );
             }
         }
         chunk.clear();
@@ -134,23 +181,28 @@ pub fn unpack_documents(mut packed: &[u8], output: &mut Vec<u8>) -> Option<()> {
         }
     }
     let ([mut entries, mut columns @ ..], mut names) = (columns, FieldNames::default());
+    let (mut last_prefixes, mut document) = ([&[][..]; VALUE_COLUMN_COUNT], Vec::new());
     while !entries.is_empty() {
         let tag = take_varint(&mut entries)?;
-        push_varint(output, tag >> 1);
-        let start = output.len();
-        if tag & 1 == 0 {
-            let document = take_bytes(&mut entries, tag >> 1)?;
-            output.extend_from_slice(document);
+        if tag != u64::from(SHORT_FORM_TAG) {
+            let document = take_bytes(&mut entries, tag >> 1).filter(|_| tag & 1 == 0)?;
+            push_string(output, document);
             names.collect_names(document);
             continue;
         }
-        let header_bytes = take_varint(&mut entries)?;
-        move_bytes(&mut entries, header_bytes.try_into().ok()?, output)?;
+        document.clear();
+        let header_bytes = Document::split_header(entries)?.0.len();
+        move_bytes(&mut entries, header_bytes, &mut document)?;
         for (index, &(mut name, length)) in names.names.iter().enumerate() {
-            move_bytes(&mut name, length, output)?;
-            move_value(&mut columns[index % VALUE_COLUMN_COUNT], output)?;
+            move_bytes(&mut name, length, &mut document)?;
+            let index = index % VALUE_COLUMN_COUNT;
+            unpack_value(
+                &mut columns[index],
+                &mut last_prefixes[index],
+                &mut document,
+            )?;
         }
-        ((output.len() - start) as u64 == tag >> 1).then_some(())?;
+        push_string(output, &document);
     }
     (packed.is_empty() && columns.iter().all(|column| column.is_empty())).then_some(())
 }
@@ -158,7 +210,9 @@ pub fn unpack_documents(mut packed: &[u8], output: &mut Vec<u8>) -> Option<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use vecgraft_state::document::DocumentBuilder;
+    use vecgraft_model::{NodeId, TableId};
+    use vecgraft_state::document::{DocumentBuilder, VectorReference};
+    use vecgraft_state::payload::{PayloadLayout, Run};
 
     /// An empty list of names stands for a free slot.
     fn create_chunk(name_lists: &[&[&str]]) -> Vec<u8> {
@@ -200,6 +254,29 @@ mod tests {
             packed.windows(5).filter(|bytes| bytes == b"title").count(),
             1
         );
+    }
+
+    #[test]
+    fn send_only_the_slot_of_a_repeated_reference_or_layout() {
+        let mut chunk = Vec::new();
+        for number in 0..100 {
+            let references = [VectorReference {
+                table_id: TableId(number / 50),
+                node_id: NodeId(number),
+            }];
+            let run = Run {
+                resident_count: 0,
+                slot_index: 0,
+                range: 0..1000,
+            };
+            let mut document = Vec::new();
+            let mut builder =
+                DocumentBuilder::begin_document(&mut document, b"key", 1, None, &[], 0);
+            builder.push_payload(&PayloadLayout::encode_layout(1, 7, &[run], &references));
+            builder.push_vector_field(b"vector", &references);
+            push_string(&mut chunk, &document);
+        }
+        assert!(pack_and_compare(&chunk).len() < 100 * 17);
     }
 
     #[test]
