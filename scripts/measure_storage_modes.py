@@ -147,7 +147,7 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--connections", type=int, default=128)
     parser.add_argument("--recall-queries", type=int, default=1000)
-    parser.add_argument("--replica-flags", default="--failpoints=forwarding")
+    parser.add_argument("--replica-flags", default="--no-forwarding")
     parser.add_argument("--keep-cache", action="store_true")
     for role in ["primary", "replica", "client"]:
         parser.add_argument(f"--{role}-cores", default=all_cores)
