@@ -65,6 +65,7 @@ product as it is.
 - [Codes for traversal](graph-codes.md)
 - [Error bounds of codes, and re-ranking in one round](code-error-bounds.md)
 - [Mixed-precision codes](mixed-precision-codes.md)
+- [Fine codes](fine-codes.md)
 - [Search and insert speed](graph-traversal.md)
 - [The traversal loop at 20M: page walks, and bursts of prefetches](traversal-page-walks.md)
 - [Choosing the search effort](calibration.md)
