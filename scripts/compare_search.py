@@ -202,6 +202,7 @@ class Server:
 @contextmanager
 def run_server(options: argparse.Namespace, cores: set[int]) -> Iterator[Server]:
     flags = ["--port", options.port, "--data-dir", options.data_directory, "--log-level", "error"]
+    flags += ["--log-retention", "64mb"]
     process = subprocess.Popen(
         [str(options.binary), "server", *map(str, flags)],
         stdout=sys.stderr,
