@@ -7,10 +7,11 @@
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::hint::black_box;
+use std::sync::Arc;
 use std::time::Instant;
 use vecgraft_distance::CodeLayout::{Mixed, Uniform};
 use vecgraft_distance::*;
-use vecgraft_model::{ElementType, Metric, VectorFormat};
+use vecgraft_model::{Compression, ElementType, Metric, VectorFormat};
 
 const CODE_COUNT: usize = 96;
 const FORMAT: VectorFormat = VectorFormat {
@@ -84,6 +85,19 @@ fn main() {
             for row in (0..32).step_by(4) {
                 matrix.compute_rows([row, row + 1, row + 2, row + 3], Measure::L2);
             }
+        });
+        let fine_quantizer = Arc::new(FineQuantizer::new(&quantizer, Compression::Sq4));
+        let code = Vec::from_iter(get_code(0).iter().flat_map(CodeLine::load_bytes));
+        let fine_scratch = &mut FineScratch::default();
+        let fine_code = &mut vec![0; FineQuantizer::count_code_bytes(FORMAT, Compression::Sq4)];
+        print_time("fine_encode", 1, || {
+            fine_quantizer.encode_vector(vector, &code, fine_scratch, fine_code)
+        });
+        let prepare_fine_query = || fine_quantizer.prepare_query(vector, Metric::L2);
+        print_time("fine_query", 1, || drop(black_box(prepare_fine_query())));
+        let fine_query = prepare_fine_query();
+        print_time("fine_distance", 1, || {
+            black_box(fine_query.compute_distance(&code, fine_code));
         });
         println!();
     }

@@ -1,9 +1,27 @@
 //! The errors of distances from fine codes.
 
+use super::stored_quantizers::{generate_values, generate_vectors};
 use super::*;
-use crate::{CodeLayout, FineQuantizer, FineScratch};
+use crate::{CodeLayout, FineQuantizer, FineScratch, Quantizer};
 use std::sync::Arc;
 use vecgraft_model::Compression;
+use xxhash_rust::xxh3::Xxh3Default;
+
+/// Returns the code of `vector`, which has two lines, and its fine code.
+fn encode_vector(
+    quantizer: &Quantizer,
+    fine_quantizer: &FineQuantizer,
+    compression: Compression,
+    vector: &[u8],
+) -> (Vec<u8>, Vec<u8>) {
+    let lines = [CodeLine::default(), CodeLine::default()];
+    quantizer.encode_vector(vector, &mut EncodeScratch::default(), &lines);
+    let code = lines.map(|line| line.load_bytes()).concat();
+    let mut fine_code =
+        vec![0; FineQuantizer::count_code_bytes(quantizer.get_format(), compression)];
+    fine_quantizer.encode_vector(vector, &code, &mut FineScratch::default(), &mut fine_code);
+    (code, fine_code)
+}
 
 /// Returns the distances from `query` to `vectors`, which must be equal on all instruction sets.
 fn measure_fine_codes(
@@ -21,12 +39,7 @@ fn measure_fine_codes(
     compute_on_all_sets(|| {
         let query = fine_quantizer.prepare_query(query, metric);
         let measure_vector = |vector| {
-            let lines = [CodeLine::default(), CodeLine::default()];
-            quantizer.encode_vector(vector, &mut EncodeScratch::default(), &lines);
-            let code = lines.map(|line| line.load_bytes()).concat();
-            let mut fine_code = vec![0; FineQuantizer::count_code_bytes(format, compression)];
-            let scratch = &mut FineScratch::default();
-            fine_quantizer.encode_vector(vector, &code, scratch, &mut fine_code);
+            let (code, fine_code) = encode_vector(&quantizer, &fine_quantizer, compression, vector);
             query.compute_distance(&code, &fine_code)
         };
         let vectors = vectors.chunks(format.get_byte_count());
@@ -112,4 +125,39 @@ fn measure_fine_codes_of_sparse_and_extreme_vectors() {
             );
         }
     }
+}
+
+/// Nodes of all architectures and versions compute the fine codes of inserts themselves.
+#[test]
+fn keep_the_fine_codes_and_distances_of_a_fixed_quantizer() {
+    let format = VectorFormat {
+        element_type: ElementType::Float32,
+        dimension: 770,
+    };
+    let (vectors, center) = (generate_vectors(format), vec![0.001; 770]);
+    let shape = CodeShape {
+        layout: Mixed,
+        line_count: 2,
+    };
+    let rows = Vec::from_iter(generate_values(6 * 64 * 770, 4).map(|value| value / 16.0));
+    let hash_outputs = || {
+        let mut hasher = Xxh3Default::new();
+        for (metric, compression) in
+            METRICS
+                .into_iter()
+                .zip([Compression::Sq4, Compression::Sq8, Compression::Sq4])
+        {
+            let quantizer = Quantizer::new(metric, format, shape, center.clone(), &rows);
+            let fine_quantizer = Arc::new(FineQuantizer::new(&quantizer, compression));
+            let query = fine_quantizer.prepare_query(&vectors[3080..6160], metric);
+            for vector in vectors.chunks(format.get_byte_count()) {
+                let (code, fine_code) =
+                    encode_vector(&quantizer, &fine_quantizer, compression, vector);
+                hasher.update(&fine_code);
+                hasher.update(&query.compute_distance(&code, &fine_code).to_le_bytes());
+            }
+        }
+        hasher.digest()
+    };
+    assert_eq!(compute_on_all_sets(hash_outputs), 0xddd0b976212675dd);
 }

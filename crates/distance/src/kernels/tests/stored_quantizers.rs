@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 const VECTOR_COUNT: usize = 43;
 
 /// Returns values from −1 to 1 that, unlike those of `rand`, no library version changes.
-fn generate_values(count: usize, seed: u64) -> impl Iterator<Item = f32> {
+pub(super) fn generate_values(count: usize, seed: u64) -> impl Iterator<Item = f32> {
     let hashes = (0..count as u64).map(move |index| xxh3_64_with_seed(&index.to_le_bytes(), seed));
     hashes.map(|hash| f32::from(hash as i16) / 32768.0)
 }
@@ -31,7 +31,7 @@ fn encode_stored_quantizer(metric: Metric, format: VectorFormat, line_count: usi
 }
 
 /// The first vector is zero, and the others have norms over four orders of magnitude.
-fn generate_vectors(format: VectorFormat) -> Vec<u8> {
+pub(super) fn generate_vectors(format: VectorFormat) -> Vec<u8> {
     let dimension = format.dimension as usize;
     let scale_value = |(index, value): (usize, f32)| match index / dimension {
         0 => 0.0,
