@@ -5,9 +5,10 @@ use crate::page_cache::{CachedPages, start_writeback};
 use fs_err::os::unix::fs::{FileExt, OpenOptionsExt};
 use fs_err::{File, OpenOptions};
 use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, StatxFlags};
-use rustix::io::Errno;
-use std::io;
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use std::io::{self, IoSliceMut};
 use std::num::NonZeroU64;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
@@ -102,6 +103,21 @@ impl BlockFile {
         }
         bytes.fill(0);
         Ok(())
+    }
+
+    /// Fills `bytes` and returns true, if that takes no wait for the disk.
+    pub(crate) fn try_read_cached(&self, bytes: &mut [u8], offset: u64) -> bool {
+        let (byte_count, slices) = (bytes.len(), &mut [IoSliceMut::new(bytes)]);
+        let result = match preadv2(&self.buffered, slices, offset, ReadWriteFlags::NOWAIT) {
+            // As on tmpfs. The caller has just found the pages cached.
+            Err(Errno::OPNOTSUPP) => rustix::io::preadv(&self.buffered, slices, offset),
+            result => result,
+        };
+        result == Ok(byte_count)
+    }
+
+    pub(crate) fn get_direct_fd(&self) -> Option<BorrowedFd<'_>> {
+        self.direct.as_ref().map(File::as_fd)
     }
 
     pub fn write_cached(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -3,8 +3,12 @@
 mod aligned_buffer;
 mod block_file;
 mod descriptor_budget;
+mod device_queue;
+mod direct_reads;
 mod directory;
+mod kernel_queue;
 mod page_cache;
+mod scattered_reader;
 mod step_hook;
 mod temporary_directory;
 
@@ -16,5 +20,6 @@ pub use directory::{
     restrict_new_files_to_owner, set_tmpfs_limit, sync_directory,
 };
 pub use page_cache::CachedPages;
+pub use scattered_reader::{MAX_RANGE_COUNT, ScatteredBytes, ScatteredReader};
 pub use step_hook::StepHook;
 pub use temporary_directory::TemporaryDirectory;

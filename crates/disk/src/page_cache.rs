@@ -23,6 +23,10 @@ impl CachedPages {
         Ok(Self { mapping })
     }
 
+    pub(crate) fn get_byte_count(&self) -> u64 {
+        self.mapping.len() as u64
+    }
+
     /// Returns whether a cached write to `bytes` would need no disk read: each page is cached or
     /// lies past the end of the file. The kernel may evict a page right after the call.
     pub fn covers_range(&self, bytes: Range<u64>) -> bool {

@@ -2,7 +2,6 @@
 
 use crate::ReaderStatus;
 use crate::link::{Link, SharedStatus};
-use crate::suspension::{is_in_job, suspend_until};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use rand::seq::SliceRandom;
@@ -17,6 +16,7 @@ use tokio::task::unconstrained;
 use tokio::time::timeout;
 use vecgraft_model::LogIndex;
 use vecgraft_state::holders::{VectorHolders, VectorRequest};
+use vecgraft_suspension::{is_in_job, suspend_until};
 use vecgraft_transport::Transport;
 
 /// After this long without a reply the next holder is asked too. Two silent holders in a row cost a
@@ -233,7 +233,7 @@ impl HolderClient {
     }
 }
 
-/// A [`SuspendableJob`](crate::SuspendableJob) is suspended, and any other caller blocks.
+/// A [`SuspendableJob`](vecgraft_suspension::SuspendableJob) is suspended, and any other caller blocks.
 impl VectorHolders for HolderClient {
     fn send_request(&self, request: VectorRequest) -> Result<Bytes, String> {
         if is_in_job() {

@@ -13,7 +13,6 @@ mod link;
 mod messages;
 mod recent_versions;
 mod server;
-mod suspension;
 #[cfg(test)]
 mod tests;
 
@@ -22,5 +21,4 @@ pub use client::{EXCLUDED_RANK, Holder, HolderClient};
 pub use messages::{ReaderStatus, Refusal};
 pub use recent_versions::{ReadHorizon, RecentVersions};
 pub use server::{HolderHost, HolderServer};
-pub use suspension::{JobStack, SuspendableJob, pause_job};
 pub use vecgraft_state::holders::{VectorHolders, VectorRequest};

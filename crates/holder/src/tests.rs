@@ -1,16 +1,14 @@
 //! The client against scripted holders on loopback sockets.
 
 use crate::messages::{ReplyBatch, Request, RequestBatch};
-use crate::{
-    EXCLUDED_RANK, Holder, HolderClient, JobStack, Refusal, SuspendableJob, VectorHolders,
-    VectorRequest,
-};
+use crate::{EXCLUDED_RANK, Holder, HolderClient, Refusal, VectorHolders, VectorRequest};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use vecgraft_model::TableId;
+use vecgraft_suspension::{JobStack, SuspendableJob};
 use vecgraft_transport::{PeerConnection, Transport, TransportError};
 
 #[derive(Clone, Copy)]

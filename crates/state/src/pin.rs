@@ -50,6 +50,7 @@ impl From<VectorError> for ReadError {
         match error {
             // The read found the slot present, so a record has overwritten it since.
             VectorError::Absent { .. } => Self::PinLost,
+            VectorError::WouldBlock => CommandError::Loading(error.to_string()).into(),
             _ => CommandError::Loading(format!("vector storage is damaged: {error}")).into(),
         }
     }

@@ -57,7 +57,7 @@ pub fn is_traversal_useful(table: &Table, live_count: u32, beam_width: f64) -> b
 }
 
 impl Store {
-    /// Returns whether `request` may wait for the disk or is likely to be long. A `KNN` or a ranked search is not
+    /// Returns whether `request` is likely to be long. A `KNN` or a ranked search is not
     /// long just because it has a filter.
     pub fn is_expensive_search(&self, request: &SearchRequest) -> bool {
         // The text of a phrase's candidate can have any length, and a vocabulary any size.
@@ -69,14 +69,6 @@ impl Store {
             return false;
         };
         let index = &state.catalog.indexes[index_number];
-        let mut tables = (index.table_ids.iter().flatten()).filter_map(|&id| state.find_table(id));
-        if tables.any(|table| !table.vectors.is_resident())
-            || (self.options.vector_storage.is_disk()
-                && state.catalog.has_unindexed_tables()
-                && may_return_payload(&index.definition, request))
-        {
-            return true;
-        }
         let term_count = request.filter.count_terms() as u64;
         let byte_count = if let Some(knn) = &request.knn
             && !request.filter.has_vector_range()
@@ -99,26 +91,6 @@ impl Store {
             document_count * DOCUMENT_BYTES
         };
         byte_count.saturating_add(term_count * TERM_BYTES) > EXPENSIVE_BYTE_COUNT
-    }
-}
-
-/// A name that is neither in the schema nor that of the distance counts as payload.
-fn may_return_payload(definition: &IndexDefinition, request: &SearchRequest) -> bool {
-    let score_name = request
-        .knn
-        .as_ref()
-        .and_then(|knn| knn.score_field.as_ref());
-    let is_unindexed = |name| {
-        Some(name) != score_name
-            && definition
-                .fields
-                .iter()
-                .all(|field| field.attribute != name)
-    };
-    match &request.projection {
-        Projection::KeysOnly => false,
-        Projection::AllFields => true,
-        Projection::Fields(fields) => fields.iter().any(|field| is_unindexed(&field.name)),
     }
 }
 

@@ -12,20 +12,16 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
-use vecgraft_disk::{AlignedBuffer, BlockFile};
+use vecgraft_disk::{AlignedBuffer, BlockFile, MAX_RANGE_COUNT, ScatteredReader};
 use vecgraft_model::NodeId;
 use vecgraft_threads::roles::VECTOR_FLUSHER;
-
-/// Reads that one caller keeps in flight.
-const READ_QUEUE_DEPTH: usize = 64;
-/// Reading this many unneeded bytes costs less than a second request.
-const MAX_GAP_BYTES: u64 = 16 << 10;
 
 pub(crate) struct DiskRows {
     layout: FileLayout,
     pub buffer: Arc<WriteBuffer>,
     /// The outcome of starting the thread that flushes `buffer`.
     flusher: OnceLock<Result<(), VectorError>>,
+    reader: OnceLock<ScatteredReader>,
     pub imports: ImportedSlots,
     damage: OnceLock<VectorError>,
 }
@@ -37,6 +33,7 @@ impl DiskRows {
             layout,
             buffer: Arc::new(WriteBuffer::new(layout, file, write_barrier)),
             flusher: OnceLock::new(),
+            reader: OnceLock::new(),
             imports: ImportedSlots::new(),
             damage: OnceLock::new(),
         }
@@ -99,50 +96,49 @@ impl DiskRows {
         vector: &mut [u8],
         visit: &mut dyn FnMut(usize, &[u8]),
     ) -> Result<(), VectorError> {
-        for (group_index, group) in slots.chunks(READ_QUEUE_DEPTH).enumerate() {
-            let mut buffered_vectors = [const { None }; READ_QUEUE_DEPTH];
+        for (group_index, group) in slots.chunks(MAX_RANGE_COUNT).enumerate() {
+            let mut buffered_vectors = [const { None }; MAX_RANGE_COUNT];
             for (slot, buffered_vector) in group.iter().zip(&mut buffered_vectors) {
                 *buffered_vector = self.buffer.vectors.lock_slot(*slot).get_vector().cloned();
             }
-            let slots_on_disk = (group.iter().zip(&buffered_vectors))
-                .filter(|(_, buffered_vector)| buffered_vector.is_none());
+            let offsets = (group.iter().zip(&buffered_vectors))
+                .filter(|(_, buffered_vector)| buffered_vector.is_none())
+                .map(|(slot, _)| self.layout.get_slot_offset(slot.0));
             let file = self.buffer.file.get_file();
-            if let Some(file) = file {
-                // The first slot is read at once, so advice for it would only add a system call.
-                self.prefetch_slots(file, slots_on_disk.map(|(slot, _)| *slot).skip(1));
-            }
+            let read_ranges = |file| {
+                let reader = self.reader.get_or_init(|| ScatteredReader::new(file));
+                (reader.read_ranges(file, &Vec::from_iter(offsets), vector.len()))
+                    .map_err(|error| self.report_damage(error.into()))?
+                    .ok_or(VectorError::WouldBlock)
+            };
+            let bytes = file.map(read_ranges).transpose()?;
+            let mut read_vectors = bytes.iter().flat_map(|bytes| bytes.iterate_ranges());
             for (index, &slot) in group.iter().enumerate() {
                 if let Some(buffered_vector) = &buffered_vectors[index] {
                     vector.copy_from_slice(buffered_vector);
-                } else if let Some(file) = file {
-                    file.read_cached(vector, self.layout.get_slot_offset(slot.0))
-                        .map_err(|error| self.report_damage(error.into()))?;
+                } else if let Some((file, (read_vector, is_cached))) = file.zip(read_vectors.next())
+                {
                     // A stale page holds an earlier vector of the slot, whose checksum can be equal.
-                    if checksums.compute_fingerprint(vector) != checksums.peek_fingerprint(slot) {
-                        self.reread_vector(file, checksums, slot, vector)?;
+                    let is_current = match is_cached {
+                        true => {
+                            checksums.compute_fingerprint(read_vector)
+                                == checksums.peek_fingerprint(slot)
+                        }
+                        false => {
+                            checksums.compute_checksum(read_vector) == checksums.get_checksum(slot)
+                        }
+                    };
+                    match is_current {
+                        true => vector.copy_from_slice(read_vector),
+                        false => self.reread_vector(file, checksums, slot, vector)?,
                     }
                 } else {
                     vector.fill(0);
                 }
-                visit(group_index * READ_QUEUE_DEPTH + index, vector);
+                visit(group_index * MAX_RANGE_COUNT + index, vector);
             }
         }
         Ok(())
-    }
-
-    /// Starts one read for each ascending run of nearby `slots`, so that a scan reads sequentially.
-    pub fn prefetch_slots(&self, file: &BlockFile, slots: impl Iterator<Item = NodeId>) {
-        let mut offsets = (slots.map(|slot| self.layout.get_slot_offset(slot.0))).peekable();
-        let vector_bytes = self.layout.vector_bytes as u64;
-        while let Some(start) = offsets.next() {
-            let mut end = start + vector_bytes;
-            while let Some(offset) =
-                offsets.next_if(|next| (end..=end + MAX_GAP_BYTES).contains(next))
-            {
-                end = offset + vector_bytes;
-            }
-            file.prefetch_range(start, (end - start) as usize);
-        }
     }
 
     /// Fills `bytes` with the vectors of `slots`, without caching them.

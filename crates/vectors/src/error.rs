@@ -11,6 +11,9 @@ pub enum VectorError {
     /// Not damage: another node has the vector.
     #[error("the vector of slot {slot} has not arrived on this node")]
     Absent { slot: u32 },
+    /// Not damage: a thread that may block can repeat the read.
+    #[error("the vector file cannot be read without blocking the event loop")]
+    WouldBlock,
     #[error("vector file I/O failed: {0}")]
     Io(Arc<io::Error>),
     #[error(

@@ -179,7 +179,7 @@ impl VectorTable {
 
     /// Calls `visit(index, vector)` for each `slots[index]` in order, with memory prefetches or
     /// disk reads overlapped. `vector` is aligned for its element type. If a slot is absent, it fails
-    /// before the first call.
+    /// before the first call. A disk read suspends a `SuspendableJob`.
     #[inline]
     pub fn visit_vectors(
         &self,
@@ -231,7 +231,8 @@ impl VectorTable {
         if let Rows::Disk(rows) = &self.rows
             && let Some(file) = rows.buffer.file.get_file()
         {
-            rows.prefetch_slots(file, slots);
+            let offsets = slots.map(|slot| self.layout.get_slot_offset(slot.0));
+            file.prefetch_ranges(offsets, self.layout.vector_bytes);
         }
     }
 

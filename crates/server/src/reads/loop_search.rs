@@ -8,11 +8,11 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::time::Instant;
 use vecgraft_cluster::Node;
-use vecgraft_holder::{JobStack, SuspendableJob, pause_job};
 use vecgraft_model::{ReadCommand, SearchResponse};
 use vecgraft_store::{
-    CancellationGuard, ExecuteReads, ReadScheduler, SearchContext, Store, run_scheduled,
+    CancellationGuard, ExecuteReads, ReadScheduler, SearchContext, run_scheduled,
 };
+use vecgraft_suspension::{JobStack, SuspendableJob, pause_job};
 
 /// An event loop keeps no larger buffer for its next search.
 const RETAINED_RESPONSE_BYTES: usize = 1 << 20;
@@ -37,12 +37,6 @@ impl ReadScheduler for SliceScheduler {
     }
 }
 
-/// Returns whether a search may wait for its vectors.
-#[inline]
-fn may_suspend_search(store: &Store) -> bool {
-    store.holders.get().is_some() && store.has_absent_vectors()
-}
-
 /// Writes the reply to `request`, a single search, or returns the class in which it must run on the pool.
 pub(super) async fn try_search_on_loop(
     node: &Node,
@@ -50,7 +44,7 @@ pub(super) async fn try_search_on_loop(
     ticket: &Ticket<'_>,
     request: &mut ReadRequest,
 ) -> Result<Option<CostClass>, ReadFailure> {
-    let turn = ticket.wait_for_loop_turn(may_suspend_search(&*node.get_serving_store()?));
+    let turn = ticket.wait_for_loop_turn(node.get_serving_store()?.may_block_on_vectors());
     let mut turn = requester.wait_for(WaitReason::Queue, turn).await??;
     let store = node.get_serving_store()?.clone();
     let Ok(stack) = JobStack::take_spare() else {

@@ -1,4 +1,4 @@
-//! Lets a read pause, or wait for a holder, without blocking its event loop, and without being written
+//! Lets a read pause, or wait for a holder or a disk, without blocking its event loop, and without being written
 //! as a future: it runs on a stack of its own. Handing it to a pool thread and back costs half as
 //! much again as a search; see `journal/vector-holders.md`.
 //!
@@ -53,7 +53,7 @@ impl JobStack {
 pub struct SuspendableJob<T: 'static>(SendWrapper<Option<Coroutine<Resumption, Suspension, T>>>);
 
 impl<T: 'static> SuspendableJob<T> {
-    /// `job` must hold no lock while it pauses or asks a holder, because other jobs then run on its thread.
+    /// `job` must hold no lock while it pauses or reads a vector, because other jobs then run on its thread.
     pub fn new(stack: JobStack, job: impl FnOnce() -> T + 'static) -> Self {
         let coroutine = Coroutine::with_stack(stack.0, |yielder, waker| {
             let yielder = NonNull::from(yielder);
@@ -108,7 +108,7 @@ impl<T: 'static> Drop for SuspendableJob<T> {
     }
 }
 
-pub(crate) fn is_in_job() -> bool {
+pub fn is_in_job() -> bool {
     let job = CURRENT_JOB.take();
     let is_in_job = job.is_some();
     CURRENT_JOB.set(job);
@@ -140,7 +140,7 @@ pub fn pause_job() -> bool {
 
 /// Suspends the calling job until `future` is ready. Returns `None` if the job is cancelled, or if
 /// there is none.
-pub(crate) fn suspend_until<T>(future: impl Future<Output = T>) -> Option<T> {
+pub fn suspend_until<T>(future: impl Future<Output = T>) -> Option<T> {
     let (mut job, mut future) = (CURRENT_JOB.take()?, pin!(future));
     let mut output = None;
     while let Some(waker) = &job.waker {
