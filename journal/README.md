@@ -96,6 +96,7 @@ product as it is.
 - [Checkpoints](checkpoints.md)
 - [What grew with the table](growth-to-100m.md)
 - [Vectors on disk](disk-mode-vectors.md)
+- [Asynchronous reads in disk mode](disk-mode-reads.md)
 - [Redo and following in disk mode](disk-mode-writes.md)
 - [Resident memory under mixed writes](resident-memory.md)
 - [Memory and disk limits, and giving space back](resource-limits.md)

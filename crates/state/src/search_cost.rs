@@ -10,7 +10,7 @@ use crate::store::State;
 use crate::table::Table;
 use vecgraft_filter::{FilterIndex, find_field_index};
 use vecgraft_graph::{EXPANSION_BYTE_COUNT, SearchQuery};
-use vecgraft_model::{IndexDefinition, KnnClause, Projection, SearchRequest, VectorAlgorithm};
+use vecgraft_model::{KnnClause, SearchRequest, VectorAlgorithm};
 
 /// A scan of at most this many nodes skips the codes: re-ranking would read a tenth of the vectors.
 pub const MAX_EXACT_NODE_COUNT: usize = 256;
