@@ -4,7 +4,7 @@
 //! the read does not need is skipped without reading its slots.
 
 use super::{MAX_SLOT_BYTES, Run};
-use crate::document::{Document, Fields, VectorReference};
+use crate::document::{Document, FieldValue, Fields, VectorReference};
 use crate::keyspace::DocumentId;
 use crate::pin::{ReadError, UndoReader};
 use crate::reply_budget::ReplyCharge;
@@ -31,6 +31,19 @@ pub enum PayloadSelection<'a> {
 }
 
 impl PayloadSelection<'_> {
+    /// Appends the start of a field if it is selected. Returns how many bytes of its value must follow.
+    #[inline]
+    fn begin_field(self, name: &[u8], value_bytes: usize, output: &mut Vec<u8>) -> usize {
+        let byte_count = match self {
+            Self::Fields(names) if names.binary_search(&name).is_err() => return 0,
+            Self::AllNames => 0,
+            _ => value_bytes,
+        };
+        push_string(output, name);
+        push_varint(output, (byte_count as u64) << 1);
+        byte_count
+    }
+
     /// Returns whether the payload of `document` may have a selected field.
     #[inline]
     pub fn needs_payload(self, document: Document) -> bool {
@@ -110,27 +123,28 @@ fn describe_damage() -> ReadError {
 }
 
 impl RunReader<'_> {
-    /// Moves on by up to `max_count` bytes of the current run, and returns their range in its slot.
-    fn advance_run(&mut self, max_count: usize) -> Result<Range<usize>, ReadError> {
+    /// Moves on by up to `max_count` bytes of the current run, and returns their number.
+    fn advance_run(&mut self, max_count: usize) -> Result<usize, ReadError> {
         let range = &mut self.runs.first_mut().ok_or_else(describe_damage)?.range;
-        let taken_range = range.start..range.end.min(range.start.saturating_add(max_count));
-        range.start = taken_range.end;
+        let byte_count = range.len().min(max_count);
+        range.start += byte_count;
         if range.start == range.end {
             self.runs.split_off_first_mut();
         }
-        Ok(taken_range)
+        Ok(byte_count)
     }
 
     fn skip_bytes(&mut self, mut byte_count: usize) -> Result<(), ReadError> {
         while byte_count > 0 {
-            byte_count -= self.advance_run(byte_count)?.len();
+            byte_count -= self.advance_run(byte_count)?;
         }
         Ok(())
     }
 
-    /// Returns at least 1 byte and at most `max_count`, which is positive.
-    fn read_part(&mut self, max_count: usize) -> Result<&[u8], ReadError> {
-        let slot = self.slots[self.runs.first().ok_or_else(describe_damage)?.slot_index];
+    /// Returns the rest of the current run, which has at least 1 byte.
+    fn peek_run(&mut self) -> Result<&[u8], ReadError> {
+        let run = self.runs.first().ok_or_else(describe_damage)?;
+        let slot = self.slots[run.slot_index];
         if self.window.find_slot(slot).is_none() {
             let mut next_slots = SmallVec::<[_; WINDOW_BYTES / MAX_SLOT_BYTES]>::new();
             for next_slot in self.runs.iter().map(|run| self.slots[run.slot_index]) {
@@ -143,17 +157,16 @@ impl RunReader<'_> {
             (self.window).read_slots(self.undo, self.store, next_slots.into_iter())?;
         }
         let slot_range = self.window.find_slot(slot).ok_or_else(describe_damage)?;
-        let range = self.advance_run(max_count)?;
-        (self.window.bytes[slot_range].get(range))
+        (self.window.bytes[slot_range].get(run.range.clone()))
             .filter(|part| !part.is_empty())
             .ok_or_else(describe_damage)
     }
 
     fn copy_bytes(&mut self, mut byte_count: usize, output: &mut Vec<u8>) -> Result<(), ReadError> {
         while byte_count > 0 {
-            let part = self.read_part(byte_count)?;
-            output.extend_from_slice(part);
-            byte_count -= part.len();
+            let run_bytes = self.peek_run()?;
+            output.extend_from_slice(&run_bytes[..byte_count.min(run_bytes.len())]);
+            byte_count -= self.advance_run(byte_count)?;
         }
         Ok(())
     }
@@ -161,7 +174,8 @@ impl RunReader<'_> {
     fn read_varint(&mut self) -> Result<usize, ReadError> {
         let mut value = 0;
         for shift in (0..u32::BITS).step_by(7) {
-            let byte = self.read_part(1)?[0];
+            let byte = self.peek_run()?[0];
+            self.advance_run(1)?;
             value |= usize::from(byte & 0x7f) << shift;
             if byte < 0x80 {
                 return Ok(value);
@@ -215,26 +229,29 @@ impl UndoReader {
         while let Some(run) = reader.runs.first_mut() {
             let resident_count = std::mem::take(&mut run.resident_count);
             output.extend_from_slice(resident_fields.take_encoded(resident_count));
+            let run_bytes = reader.peek_run()?;
+            let (mut fields, mut parsed_bytes) = (Fields::new(run_bytes), 0);
+            while let Some((name, FieldValue::Inline(value))) = fields.next() {
+                parsed_bytes = run_bytes.len() - fields.count_remaining_bytes();
+                let byte_count = selection.begin_field(name, value.len(), &mut output);
+                output.extend_from_slice(&value[..byte_count]);
+            }
+            if parsed_bytes > 0 {
+                charge_copy(output.len())?;
+                reader.skip_bytes(parsed_bytes)?;
+                continue;
+            }
+            // The next field continues in later runs.
             let name_bytes = reader.read_varint()?;
             charge_copy(output.len() + name_bytes)?;
             name.clear();
             reader.copy_bytes(name_bytes, &mut name)?;
             let value_bytes = reader.read_varint()? >> 1;
-            let copied_bytes = match selection {
-                PayloadSelection::AllFields => Some(value_bytes),
-                PayloadSelection::AllNames => Some(0),
-                PayloadSelection::Fields(names) => {
-                    names.binary_search(&&name[..]).ok().and(Some(value_bytes))
-                }
-            };
-            if let Some(byte_count) = copied_bytes {
-                push_string(&mut output, &name);
-                push_varint(&mut output, (byte_count as u64) << 1);
-                charge_copy(output.len() + byte_count)?;
-                output.reserve(byte_count);
-                reader.copy_bytes(byte_count, &mut output)?;
-            }
-            reader.skip_bytes(value_bytes - copied_bytes.unwrap_or(0))?;
+            let byte_count = selection.begin_field(&name, value_bytes, &mut output);
+            charge_copy(output.len() + byte_count)?;
+            output.reserve(byte_count);
+            reader.copy_bytes(byte_count, &mut output)?;
+            reader.skip_bytes(value_bytes - byte_count)?;
         }
         output.extend_from_slice(resident_fields.take_encoded(usize::MAX));
         Ok(output)
