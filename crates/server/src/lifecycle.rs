@@ -141,7 +141,7 @@ async fn start_router(
         &options.cluster,
     );
     let server = start_server(&options.process, settings, async |_, _| Ok((router, None))).await?;
-    start_router_tasks(server.clone());
+    start_router_tasks(server.clone())?;
     Ok(server)
 }
 

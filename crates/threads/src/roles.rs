@@ -19,6 +19,8 @@ pub const APPLIER: Role = Role("applier", Commit, PerWorkers(1));
 /// Exchanges exact distances and vectors with other nodes, on half of the cores and at most 8. A
 /// request costs a fraction of a search and lets another node finish one, so it preempts searches.
 pub const HOLDER: Role = Role("holder", Commit, PerCore(|n| n.div_ceil(2).min(8)));
+/// Passes a router's writes to the primary. Each write wakes it three times.
+pub const WRITE_RELAY: Role = Role("write-relay", Commit, Dynamic);
 /// The stream and the topology. Two threads, so that one can block in the log. A forwarded search waits
 /// for the lag of both of its nodes.
 pub const REPLICATION: Role = Role("replication", Commit, Fixed(2));

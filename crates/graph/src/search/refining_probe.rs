@@ -11,11 +11,14 @@ use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::scan::measure_in_blocks;
 use super::task::Results;
 use vecgraft_distance::{DistancePredictions, find_values_below};
+use vecgraft_model::cancellation::check_cancellation;
 
 /// The quantization noise of an unread node may be this many standard deviations.
 const NOISE_MARGIN: f32 = 3.0;
-/// Nodes of a scan whose full vectors are read in one round.
-const SCAN_STEP_NODE_COUNT: usize = 4096;
+/// Nodes of a scan whose full vectors are read in one round. The count doubles from the first to the most,
+/// because each round can be a round trip to a holder or a disk.
+const FIRST_SCAN_STEP_NODE_COUNT: usize = 4096;
+const MAX_SCAN_STEP_NODE_COUNT: usize = 32_768;
 
 /// The scratch memory of a [`RefiningProbe`].
 #[derive(Default)]
@@ -115,11 +118,13 @@ impl<'a> RefiningProbe<'a> {
         self.remaining_vector_count = task.query.get_escalation_vector_budget();
         let (mut nodes, mut distances) = (Vec::new(), Vec::new());
         let mut near_nodes = task.view.entry_points.to_vec();
+        let mut step_node_count = FIRST_SCAN_STEP_NODE_COUNT;
         loop {
             self.measure_nodes(&near_nodes, &mut distances);
             nodes.clear();
-            nodes.extend(all_nodes.by_ref().take(SCAN_STEP_NODE_COUNT));
-            if nodes.is_empty() || self.is_exhausted() {
+            nodes.extend(all_nodes.by_ref().take(step_node_count));
+            step_node_count = (2 * step_node_count).min(MAX_SCAN_STEP_NODE_COUNT);
+            if nodes.is_empty() || self.is_exhausted() || check_cancellation().is_err() {
                 return;
             }
             let Some(probe) = &mut self.code_probe else {

@@ -10,7 +10,9 @@ use vecgraft_model::NodeId;
 use vecgraft_state::pin::ReadError;
 
 /// A request is filled up to this many nodes, which take a holder as long as a few round trips.
-const REQUEST_NODE_COUNT: usize = 256;
+const MAX_REQUEST_NODE_COUNT: usize = 256;
+/// It grows by at most this factor. A traversal on codes asks for few nodes, which links do not predict.
+const MAX_GROWTH_FACTOR: usize = 4;
 /// Bounds the memory of one search at about 4 MB.
 const MAX_CACHED_COUNT: usize = 1 << 17;
 
@@ -44,7 +46,8 @@ impl Lookahead {
         }
         // More nodes than one has links are a block of a scan, or the seeds of a traversal.
         if let Some(graph) = graph.filter(|graph| nodes.len() <= graph.get_max_link_count()) {
-            while request.len() < REQUEST_NODE_COUNT
+            let node_count = (request.len() * MAX_GROWTH_FACTOR).min(MAX_REQUEST_NODE_COUNT);
+            while request.len() < node_count
                 && let Some((_, node)) = self.frontier.pop()
             {
                 (graph.list_linked_nodes(node))

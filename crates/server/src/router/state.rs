@@ -3,12 +3,14 @@
 use super::writes::WaitingClient;
 use crate::sentinel::SentinelEvent;
 use crate::server::Server;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::broadcast;
 use vecgraft_forwarding::{ClusterWatcher, WriteRelay};
 use vecgraft_model::{NodeAddress, Position};
+use vecgraft_threads::roles::WRITE_RELAY;
 use vecgraft_transport::Transport;
 
 /// Other routers write too, so a router cannot date its new connections by its own writes alone.
@@ -48,20 +50,21 @@ impl Router {
     }
 }
 
-pub fn start_router_tasks(server: Arc<Server<Router>>) {
+pub fn start_router_tasks(server: Arc<Server<Router>>) -> io::Result<()> {
     let Router {
         transport, cluster, ..
     } = &server.node;
     (server.forwarding).follow_routes(&server.event_loops, transport, &cluster.watch_routes());
     tokio::spawn(cluster.clone().watch_cluster(transport.clone()));
     tokio::spawn(mark_accept_queue(server.clone()));
-    tokio::spawn(async move {
+    WRITE_RELAY.spawn_task(async move {
         let (router, max_reply_bytes) = (&server.node, server.settings.max_client_memory_bytes);
         router
             .writes
             .relay_writes(&router.transport, max_reply_bytes)
             .await;
-    });
+    })?;
+    Ok(())
 }
 
 async fn mark_accept_queue(server: Arc<Server<Router>>) {
