@@ -78,3 +78,8 @@ A write's timeout ran from when its pipeline was read. A routed write ignored th
 
 **Wrong guess: an idle peer looks fast.** An overloaded loop polls its sockets only every 10 ms, which counts as the peer's latency, and is multiplied by the reads in flight. In a trace,
 a third to two thirds of the decisions found no peer cheap enough. A read replica below 90% utilization now gets searches almost whatever its cost. The table precedes that change.
+
+## Separate machines
+
+**Question.** 32 cores answer about 30,000 marketplace searches/s, so one machine cannot show whether routers that know nothing of one another fill 32 unequal
+replicas to 0.9 of the sum of their rates, and reach 200,000 searches/s. That takes about 230 cores of replicas, and 100 for routers and clients.
