@@ -9,6 +9,8 @@ pub const CONSENSUS: Role = Role("consensus", Commit, Fixed(2));
 /// One plans and proposes batches of writes, and the others help with a large one. As a member of
 /// their pool, it need not wait for one to wake, or to get a core from a search.
 pub const PIPELINE: Role = Role("pipeline", Commit, PerWorkers(1));
+/// Neighbor searches for the next batch, whose plan waits for those that have begun.
+pub const LOOKAHEAD: Role = Role("lookahead", Commit, PerWorkers(1));
 /// Waits for each batch to be committed and applied, and answers its writes.
 pub const REPLIER: Role = Role("replier", Commit, Fixed(1));
 /// Writes and fsyncs the log.
@@ -27,8 +29,6 @@ pub const REPLICATION: Role = Role("replication", Commit, Fixed(2));
 
 /// The global rayon pool, for the parallel work of threads without a pool of their own.
 pub const WORKER: Role = Role("worker", Normal, PerWorkers(1));
-/// Neighbor searches for the next batch.
-pub const LOOKAHEAD: Role = Role("lookahead", Normal, PerWorkers(1));
 /// Delete repair, audits and replacement codes. No plan waits for them unless they fall far behind.
 pub const GRAPH_JOB: Role = Role("graph-job", Normal, PerWorkers(1));
 /// Client connections and their searches, `--threads` of them.

@@ -13,12 +13,13 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 use tokio::task;
 use vecgraft_model::CommandError;
+use vecgraft_threads::read_thread_cpu_time;
 
 /// A search pauses at the first step that ends after this time.
 const SLICE: Duration = Duration::from_micros(200);
 /// A pipeline keeps the turn for this long, so that its replies share a system call.
 const PIPELINE_TURN_DURATION: Duration = Duration::from_micros(400);
-/// Between two polls of the sockets, searches get this multiple of the time that the last one took, from
+/// Between two polls of the sockets, searches get this multiple of the CPU time that the last one took, from
 /// `SLICE` to `MAX_SEARCH_BUDGET`. Refusals thus cannot crowd out the searches, and more requests share a
 /// system call.
 const SEARCH_TIME_RATIO: u32 = 4;
@@ -163,9 +164,11 @@ async fn poll_sockets_if_due() {
 
 /// Resumes once the loop has polled its sockets, and has run the tasks that were ready.
 async fn poll_sockets() {
-    let (start_time, start_search_time) = (Instant::now(), SEARCH_TIME.get());
+    // Commits preempt the loop, and must not make their own writes wait longer for the next poll.
+    let (start_time, start_search_time) = (read_thread_cpu_time(), SEARCH_TIME.get());
     task::yield_now().await;
-    let poll_time = (start_time.elapsed()).saturating_sub(SEARCH_TIME.get() - start_search_time);
+    let poll_time =
+        (read_thread_cpu_time() - start_time).saturating_sub(SEARCH_TIME.get() - start_search_time);
     let budget = (poll_time * SEARCH_TIME_RATIO).clamp(SLICE, MAX_SEARCH_BUDGET);
     POLL_SEARCH_TIME.set(SEARCH_TIME.get() + budget);
 }
