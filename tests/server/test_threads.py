@@ -35,7 +35,7 @@ class Thread:
 
     def matches_role(self) -> bool:
         normal_niceness = os.nice(0)
-        background_niceness = min(normal_niceness + 10, 19)
+        background_niceness = min(normal_niceness + 5, 19)
         priority = (
             "Normal" if self.name == MAIN_THREAD_NAME else PRIORITY_BY_NAME.get(self.name, "")
         )

@@ -7,7 +7,7 @@ use crate::codes::{CodeTable, visit_used_vectors};
 use crate::delta::{CodeChange, Delta, Preamble};
 use crate::graph::View;
 use crate::header::decode_versioned;
-use crate::row_edits::{MIN_PARALLEL_EDIT_COUNT, map_node_ranges};
+use crate::row_edits::{MIN_PARALLEL_EDIT_COUNT, map_node_ranges, merge_edits};
 use crate::rows::{Edit, FREE, STATE_COLUMN};
 use crate::{Graph, GraphError, HistoryBytes, VectorSource};
 use rayon::prelude::*;
@@ -84,59 +84,84 @@ impl Graph {
         vectors: &dyn VectorSource,
         history_bytes: Option<&HistoryBytes>,
     ) -> Result<(), GraphError> {
-        let delta = Delta::merge_deltas(self.decode_deltas(deltas)?)?;
+        let (delta, lists) = Delta::merge_deltas(self.decode_deltas(deltas)?)?;
         let (expected, old_view) = (delta.digest, self.view.load_full());
         self.discard_outdated_jobs(expected);
-        let code_digests = (delta.get_code_digests())
-            .map(|expected| (expected, self.count_state_edits(&delta, &old_view)));
-        self.apply_decoded(std::slice::from_ref(&delta), vectors, history_bytes)?;
+        let old_digests = delta.get_code_digests().map(|_| self.get_code_digests());
+        let deltas = std::slice::from_ref(&delta);
+        let (view, recode_steps) = self.prepare_view(deltas)?;
+        let read_range = |lists: &[_]| {
+            let edits = merge_edits(lists);
+            let old_rows = history_bytes.map(|_| self.read_old_rows(&edits));
+            let digests = old_digests.map(|_| self.count_state_edits(&edits, &old_view));
+            (edits, old_rows, digests.unwrap_or_default())
+        };
+        let lists = Vec::from_iter(lists.iter().map(Vec::as_slice));
+        let (ranges, old_rows, digests): (Vec<_>, Vec<_>, Vec<_>) =
+            map_node_ranges(&lists, read_range).into_iter().collect();
+        match history_bytes.zip(old_rows.into_iter().collect()) {
+            Some((bytes, old_rows)) => self.append_step(&delta, old_rows, view.clone(), bytes),
+            None => self.end_history(),
+        }
+        let ranges = ranges.into_par_iter().with_max_len(1);
+        let nodes = Vec::from_par_iter(ranges.map(|edits| self.rows.apply_edits(edits.iter())));
+        self.finish_deltas(deltas, nodes.concat(), &view, recode_steps, vectors);
+        match history_bytes {
+            Some(_) => self.view.store(view),
+            None => self.store_view(view),
+        }
         let actual = self.get_digest();
         if actual != expected {
             return Err(GraphError::Diverged { expected, actual });
         }
         self.load_cell_members();
-        let Some((expected, digests)) = code_digests else {
+        let Some((expected, old_digests)) = delta.get_code_digests().zip(old_digests) else {
             return Ok(());
         };
+        let digests = (digests.into_iter()).fold(old_digests, CodeDigests::add_digests);
         let recoded_digest = (old_view.find_recoded_slots(&delta.preamble.header))
             .map_or(0, |(codes, slots)| self.hash_used_slots(codes, slots));
         let quantizer_change = delta.preamble.quantizer_change.as_ref();
         (digests.finish_delta(recoded_digest, quantizer_change)).compare_digests(expected)
     }
 
-    /// Returns the code digests of `view` after the slots that `delta` adds and frees.
-    fn count_state_edits(&self, delta: &Delta, view: &View) -> CodeDigests {
-        let count_range = |lists: &[&[Edit]]| {
-            let mut digests = CodeDigests::default();
-            let state_edits = lists[0].iter().filter(|edit| edit.column == STATE_COLUMN);
-            for &Edit { node, value, .. } in state_edits {
-                let is_added = value != u32::from(FREE);
-                if is_added == (self.rows.get_state(node) == FREE) {
-                    digests.count_slot(view, node, is_added, |codes| {
-                        codes.reserve_slots(node + 1);
-                        hash_code(node, codes.get_code(node))
-                    });
-                }
+    /// Returns what the slots that `edits` add and free add to the code digests of `view`.
+    fn count_state_edits(&self, edits: &[Edit], view: &View) -> CodeDigests {
+        let mut digests = CodeDigests::default();
+        let state_edits = Vec::from_iter(edits.iter().filter(|edit| edit.column == STATE_COLUMN));
+        for edits in state_edits.chunk_by(|left, right| left.node == right.node) {
+            let Edit { node, value, .. } = *edits[edits.len() - 1];
+            let is_added = value != u32::from(FREE);
+            if is_added == (self.rows.get_state(node) == FREE) {
+                digests.count_slot(view, node, is_added, |codes| {
+                    codes.reserve_slots(node + 1);
+                    hash_code(node, codes.get_code(node))
+                });
             }
-            digests
-        };
-        (map_node_ranges(&[&delta.edits], count_range).into_iter())
-            .fold(self.get_code_digests(), CodeDigests::add_digests)
+        }
+        digests
     }
 
     /// Applies consecutive deltas in parallel to a copy that may be torn, without comparing digests.
     /// Afterwards call `set_codes` for the inserts of the same records, in their order.
     pub fn redo(&self, deltas: &[&[u8]], vectors: &dyn VectorSource) -> Result<(), GraphError> {
-        self.apply_decoded(&self.decode_deltas(deltas)?, vectors, None)
+        let deltas = self.decode_deltas(deltas)?;
+        let (view, recode_steps) = self.prepare_view(&deltas)?;
+        self.end_history();
+        let lists = Vec::from_iter(deltas.iter().map(|delta| &delta.edits[..]));
+        let nodes = map_node_ranges(&lists, |lists| {
+            self.rows.apply_edits(lists.iter().copied().flatten())
+        });
+        self.finish_deltas(&deltas, nodes.concat(), &view, recode_steps, vectors);
+        self.store_view(view);
+        Ok(())
     }
 
-    /// With `history_bytes` there must be one delta.
-    fn apply_decoded(
+    /// Returns the view after `deltas`, and reserves its slots.
+    fn prepare_view<'a>(
         &self,
-        deltas: &[Delta],
-        vectors: &dyn VectorSource,
-        history_bytes: Option<&HistoryBytes>,
-    ) -> Result<(), GraphError> {
+        deltas: &[Delta<'a>],
+    ) -> Result<(Arc<View>, Vec<RecodeStep<'a>>), GraphError> {
         let mut view = View::clone(&self.view.load());
         let mut recode_steps = Vec::new();
         for delta in deltas {
@@ -144,16 +169,19 @@ impl Graph {
             delta.update_view(&mut view, &self.config)?;
         }
         self.reserve_slots(&view);
-        let view = Arc::new(view);
-        match history_bytes {
-            Some(bytes) => self.append_step(&deltas[0], view.clone(), bytes),
-            None => self.end_history(),
-        }
-        let lists = Vec::from_iter(deltas.iter().map(|delta| &delta.edits[..]));
-        map_node_ranges(&lists, |lists| {
-            self.rows.apply_edits(lists.iter().copied().flatten())
-        });
-        self.apply_cell_changes(deltas, &view);
+        Ok((Arc::new(view), recode_steps))
+    }
+
+    /// Applies the effects of `deltas` that follow their edits, which set the states of `nodes`.
+    fn finish_deltas(
+        &self,
+        deltas: &[Delta],
+        nodes: Vec<u32>,
+        view: &View,
+        mut recode_steps: Vec<RecodeStep>,
+        vectors: &dyn VectorSource,
+    ) {
+        self.apply_cell_changes(deltas, nodes, view);
         recode_steps
             .retain(|step| (view.list_code_tables()).any(|codes| Arc::ptr_eq(codes, &step.codes)));
         // The steps of one table cover distinct slots, but two tables share the fine codes.
@@ -170,11 +198,6 @@ impl Graph {
         if let Some(delta) = deltas.last() {
             self.store_code_digests(delta.get_code_digests());
         }
-        match history_bytes {
-            Some(_) => self.view.store(view),
-            None => self.store_view(view),
-        }
-        Ok(())
     }
 
     pub(crate) fn reserve_slots(&self, view: &View) {

@@ -15,7 +15,6 @@ use crate::codes::CodeTable;
 use crate::config::Config;
 use crate::graph::View;
 use crate::header::{Header, decode_versioned, encode_versioned};
-use crate::row_edits::merge_edits;
 use crate::rows::{DEAD_STATES, Edit, STATE_COLUMN};
 use serde::{Deserialize, Serialize, Serializer};
 use std::ops::Range;
@@ -141,6 +140,21 @@ fn push_varint(bytes: &mut Vec<u8>, value: u32) {
     encoded.iter().for_each(|&byte| bytes.push(byte));
 }
 
+/// Decodes up to two bytes without a branch on their values, which a gap makes unpredictable.
+#[inline(always)]
+fn take_varint(bytes: &mut &[u8]) -> Option<u32> {
+    let value;
+    (value, *bytes) = match **bytes {
+        [low, high, ..] if low & high < 0x80 => {
+            let has_high = u32::from(low >> 7);
+            let value = u32::from(low & 0x7f) | (u32::from(high) << 7) * has_high;
+            (value, &bytes[1 + has_high as usize..])
+        }
+        _ => postcard::take_from_bytes(bytes).ok()?,
+    };
+    Some(value)
+}
+
 /// `parts` ascend. `digest` is that of the graph after the delta.
 pub fn encode_delta(
     preamble: &Preamble,
@@ -170,28 +184,25 @@ impl<'a> Delta<'a> {
         self.code_change.as_ref()?.digests
     }
 
-    /// Returns one delta with the effect of the consecutive `deltas`. If there are several, none may
-    /// change the quantizer or recode a slot, and none may use a slot that an earlier one frees.
-    pub fn merge_deltas(mut deltas: Vec<Self>) -> Result<Self, GraphError> {
+    /// Returns one delta with the effect of the consecutive `deltas` but no edits, and the edits of each.
+    /// If there are several, none may change the quantizer or recode a slot, and none may use a slot that
+    /// an earlier one frees.
+    pub fn merge_deltas(mut deltas: Vec<Self>) -> Result<(Self, Vec<Vec<Edit>>), GraphError> {
         if !deltas.is_sorted_by_key(|delta| delta.preamble.header.counts.slot_count) {
             return Err(GraphError::from_malformed(
                 "slot_count decreases between two deltas",
             ));
         }
-        if deltas.len() > 1 {
-            let edits = merge_edits(&Vec::from_iter(deltas.iter().map(|own| &own.edits[..])));
-            deltas[0].edits = edits;
-        }
+        let edits = Vec::from_iter(deltas.iter_mut().map(|own| std::mem::take(&mut own.edits)));
         let mut deltas = deltas.into_iter();
         let mut merged = deltas.next().expect("deltas must not be empty");
         for mut delta in deltas {
-            delta.edits = merged.edits;
             let entry_points = &mut delta.preamble.entry_points;
             *entry_points = entry_points.take().or(merged.preamble.entry_points);
             delta.cell_changes = merged.cell_changes.append_changes(delta.cell_changes);
             merged = delta;
         }
-        Ok(merged)
+        Ok((merged, edits))
     }
 
     /// Checks that every node, column, link and state is in range.
@@ -214,8 +225,8 @@ impl<'a> Delta<'a> {
         let mut edits = Vec::with_capacity(bytes.len() / LINK_EDIT_BYTES);
         let mut next_node = 0_u32;
         while !bytes.is_empty() {
-            let ((node_gap, tag), rest): ((u32, u32), _) =
-                postcard::take_from_bytes(bytes).map_err(GraphError::from_malformed)?;
+            let node_gap = take_varint(&mut bytes).ok_or_else(report_truncation)?;
+            let tag = take_varint(&mut bytes).ok_or_else(report_truncation)?;
             let node = next_node.saturating_add(node_gap);
             let state_tag = (tag % (1 << STATE_TAG_BITS)) as u8;
             if node >= slot_count || state_tag > DEAD_STATES[1] + 1 {
@@ -224,7 +235,7 @@ impl<'a> Delta<'a> {
                 )));
             }
             let link_byte_count = (tag >> STATE_TAG_BITS) as usize * LINK_EDIT_BYTES;
-            let (link_bytes, rest) = rest
+            let (link_bytes, rest) = bytes
                 .split_at_checked(link_byte_count)
                 .ok_or_else(report_truncation)?;
             for &[column, word @ ..] in link_bytes.as_chunks::<LINK_EDIT_BYTES>().0 {

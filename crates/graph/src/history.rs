@@ -11,8 +11,7 @@ use crate::codes::CodeTable;
 use crate::delta::Delta;
 use crate::fine::ReplacedSlots;
 use crate::graph::View;
-use crate::old_links::OldLinks;
-use crate::row_edits::map_node_ranges;
+use crate::old_links::{OldLinkRange, OldLinks};
 use crate::rows::{Edit, FREE, LIVE, STATE_COLUMN};
 use crate::{Graph, SlotCounts};
 use hashbrown::HashMap;
@@ -50,6 +49,13 @@ struct Step {
     replaced_slots: ReplacedSlots,
     next_version: Arc<GraphVersion>,
     _charge: ByteCharge,
+}
+
+/// What the edits of one range of nodes will replace.
+pub(crate) struct OldRows {
+    links: OldLinkRange,
+    states: Vec<(u32, u8)>,
+    freed_nodes: Vec<u32>,
 }
 
 /// Counts the bytes of the steps that searches hold.
@@ -138,53 +144,55 @@ impl Graph {
         self.view.store(view);
     }
 
-    /// Returns the links and the states that `edits` will replace, and the slots that they free.
-    fn read_old_values(&self, edits: &[Edit]) -> (Vec<Edit>, Vec<(u32, u8)>, Vec<u32>) {
-        const PREFETCH_DISTANCE: usize = 16;
+    /// `edits` ascend by node.
+    pub(crate) fn read_old_rows(&self, edits: &[Edit]) -> OldRows {
+        const PREFETCH_DISTANCE: usize = 32;
         let rows = &self.rows;
-        let (mut old_links, mut old_states) = (Vec::with_capacity(edits.len()), Vec::new());
-        let mut freed_nodes = Vec::new();
-        let edited_rows = edits.chunk_by(|left, right| left.node == right.node);
-        let mut later_rows = edited_rows.clone().skip(PREFETCH_DISTANCE);
-        for edits in edited_rows {
-            if let Some(later_edits) = later_rows.next() {
-                rows.prefetch_links(later_edits[0].node);
-            }
-            let (node, last) = (edits[0].node, edits[edits.len() - 1]);
+        let (mut links, mut states) = (Vec::with_capacity(edits.len()), Vec::new());
+        let (mut freed_nodes, mut later_edits) = (Vec::new(), edits.iter().skip(PREFETCH_DISTANCE));
+        for edits in edits.chunk_by(|left, right| left.node == right.node) {
+            (later_edits.by_ref().take(edits.len())).for_each(|&edit| rows.prefetch_cell(edit));
+            let (node, words) = (edits[0].node, rows.get_words(edits[0].node));
             let read_link = |column: u8| Edit {
                 node,
                 column,
-                value: rows.get_words(node)[usize::from(column)].load(Relaxed),
+                value: words[usize::from(column)].load(Relaxed),
             };
-            if last.column == STATE_COLUMN {
-                old_states.push((node, rows.get_state(node)));
+            if let Some(state_edit) = edits.iter().rfind(|edit| edit.column == STATE_COLUMN) {
+                states.push((node, rows.get_state(node)));
                 if rows.get_state(node) == FREE {
                     continue;
                 }
-                if last.value == u32::from(FREE) {
-                    old_links.extend((0..rows.get_width() as u8).map(read_link));
+                if state_edit.frees_slot() {
+                    links.extend((0..rows.get_width() as u8).map(read_link));
                     freed_nodes.push(node);
                     continue;
                 }
             }
-            let columns = edits.iter().map(|edit| edit.column);
-            old_links.extend(
-                columns
-                    .filter(|&column| column != STATE_COLUMN)
-                    .map(read_link),
-            );
+            for edit in edits.iter().filter(|edit| edit.column != STATE_COLUMN) {
+                links.push(read_link(edit.column));
+            }
         }
-        (old_links, old_states, freed_nodes)
+        OldRows {
+            links: OldLinkRange::new(links),
+            states,
+            freed_nodes,
+        }
     }
 
-    /// Saves what `delta` will replace. `next_view` is the view after it.
-    pub(crate) fn append_step(&self, delta: &Delta, next_view: Arc<View>, bytes: &HistoryBytes) {
+    /// Saves what `delta` will replace, whose edits have the ascending `ranges`. `next_view` is the view
+    /// after it.
+    pub(crate) fn append_step(
+        &self,
+        delta: &Delta,
+        ranges: Vec<OldRows>,
+        next_view: Arc<View>,
+        bytes: &HistoryBytes,
+    ) {
         let (version, mut freed_codes) = (self.version.load(), Vec::new());
-        let ranges = map_node_ranges(&[&delta.edits], |lists| self.read_old_values(lists[0]));
-        let (old_links, old_states, freed_nodes): (Vec<_>, Vec<_>, Vec<_>) =
-            ranges.into_iter().collect();
-        let old_links = OldLinks::new(old_links.concat());
-        let (old_states, freed_nodes) = (old_states.concat(), freed_nodes.concat());
+        let old_states = Vec::from_iter(ranges.iter().flat_map(|own| &own.states).copied());
+        let freed_nodes = Vec::from_iter(ranges.iter().flat_map(|own| &own.freed_nodes).copied());
+        let old_links = OldLinks::new(ranges.into_iter().map(|own| own.links));
         if let Some(codes) = &version.view.codes {
             (freed_nodes.iter())
                 .for_each(|&node| freed_codes.extend_from_slice(codes.get_code(node)));
@@ -248,9 +256,9 @@ impl ReplacedValues {
         self.lookup_count += self.versions.len() - self.merged_count;
         while let Some(step) = (self.versions.get(self.merged_count)).and_then(|v| v.get_step())
             && let Some(lookup_count) = (self.lookup_count)
-                .checked_sub(step.old_links.get_links().len() * LOOKUPS_PER_MERGED_LINK)
+                .checked_sub(step.old_links.get_link_count() * LOOKUPS_PER_MERGED_LINK)
         {
-            for link in step.old_links.get_links() {
+            for link in step.old_links.list_links() {
                 let row = self.links.entry(link.node).or_default();
                 if row.iter().all(|&(column, _)| column != link.column) {
                     row.push((link.column, link.value));

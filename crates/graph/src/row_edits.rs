@@ -1,9 +1,10 @@
-//! Divides lists of edits among threads by ranges of nodes, and merges such lists.
+//! Divides lists of edits among threads by ranges of nodes, and merges the parts of a range.
 //!
 //! Every list here ascends by node.
 
 use crate::rows::Edit;
 use rayon::prelude::*;
+use std::borrow::Cow;
 
 /// Below this number of edits, waking other threads costs more than it saves.
 pub const MIN_PARALLEL_EDIT_COUNT: usize = 1 << 15;
@@ -16,9 +17,9 @@ const RADIX_BITS: u32 = 10;
 
 /// Calls `visit` with the part of each of `lists` that lies in a range of nodes, for ascending ranges
 /// that cover all edits. Many edits are visited on the current rayon pool.
-pub fn map_node_ranges<Output: Send>(
-    lists: &[&[Edit]],
-    visit: impl Fn(&[&[Edit]]) -> Output + Sync,
+pub fn map_node_ranges<'a, Output: Send>(
+    lists: &[&'a [Edit]],
+    visit: impl Fn(&[&'a [Edit]]) -> Output + Sync,
 ) -> Vec<Output> {
     if lists.iter().map(|edits| edits.len()).sum::<usize>() < MIN_PARALLEL_EDIT_COUNT {
         return vec![visit(lists)];
@@ -38,47 +39,37 @@ pub fn map_node_ranges<Output: Send>(
     (bounds.par_windows(2).with_max_len(1).map(visit_range)).collect()
 }
 
-/// Returns the last edit of each cell in the consecutive `lists`, with a node's state edit last.
-pub fn merge_edits(lists: &[&[Edit]]) -> Vec<Edit> {
-    let merge_range = |lists: &[&[Edit]]| {
-        let mut edits = sort_by_node(lists.concat());
-        for row in edits.chunk_by_mut(|left, right| left.node == right.node) {
-            row.sort_by_key(|edit| edit.column);
-        }
-        edits.dedup_by(|later, earlier| {
-            let is_overwritten = (later.node, later.column) == (earlier.node, earlier.column);
-            if is_overwritten {
-                earlier.value = later.value;
-            }
-            is_overwritten
-        });
-        edits
-    };
-    map_node_ranges(lists, merge_range).concat()
+/// Returns all edits of the consecutive `lists`, with those of each node in their order. It is a radix sort.
+pub fn merge_edits<'a>(lists: &[&'a [Edit]]) -> Cow<'a, [Edit]> {
+    if let [edits] = lists {
+        return Cow::Borrowed(edits);
+    }
+    let first_nodes = lists.iter().filter_map(|edits| Some(edits.first()?.node));
+    let last_nodes = lists.iter().filter_map(|edits| Some(edits.last()?.node));
+    let first_node = first_nodes.min().unwrap_or(0);
+    let bit_count = u32::BITS - (last_nodes.max().unwrap_or(0) - first_node).leading_zeros();
+    let mut edits = sort_by_digit(lists, first_node, 0);
+    for shift in (RADIX_BITS..bit_count).step_by(RADIX_BITS as usize) {
+        edits = sort_by_digit(&[&edits], first_node, shift);
+    }
+    Cow::Owned(edits)
 }
 
-/// A stable radix sort.
-fn sort_by_node(mut edits: Vec<Edit>) -> Vec<Edit> {
-    let nodes = edits.iter().map(|edit| edit.node);
-    let first_node = nodes.clone().min().unwrap_or(0);
-    let bit_count = u32::BITS - (nodes.max().unwrap_or(0) - first_node).leading_zeros();
-    let mut sorted_edits = edits.clone();
-    for shift in (0..bit_count).step_by(RADIX_BITS as usize) {
-        let get_digit =
-            |edit: &Edit| ((edit.node - first_node) >> shift) as usize % (1 << RADIX_BITS);
-        let (mut offsets, mut total) = ([0_u32; 1 << RADIX_BITS], 0);
-        edits.iter().for_each(|edit| offsets[get_digit(edit)] += 1);
-        for offset in &mut offsets {
-            total += std::mem::replace(offset, total);
-        }
-        for edit in &edits {
-            let offset = &mut offsets[get_digit(edit)];
-            sorted_edits[*offset as usize] = *edit;
-            *offset += 1;
-        }
-        std::mem::swap(&mut edits, &mut sorted_edits);
+fn sort_by_digit(lists: &[&[Edit]], first_node: u32, shift: u32) -> Vec<Edit> {
+    let get_digit = |edit: &Edit| ((edit.node - first_node) >> shift) as usize % (1 << RADIX_BITS);
+    let (mut offsets, mut total) = ([0_u32; 1 << RADIX_BITS], 0);
+    let edits = lists.iter().copied().flatten();
+    edits.clone().for_each(|edit| offsets[get_digit(edit)] += 1);
+    for offset in &mut offsets {
+        total += std::mem::replace(offset, total);
     }
-    edits
+    let mut sorted_edits = vec![Edit::new_state(0, 0); total as usize];
+    edits.for_each(|edit| {
+        let offset = &mut offsets[get_digit(edit)];
+        sorted_edits[*offset as usize] = *edit;
+        *offset += 1;
+    });
+    sorted_edits
 }
 
 #[cfg(test)]
@@ -88,9 +79,9 @@ mod tests {
     use std::collections::BTreeMap;
 
     #[test]
-    fn keep_the_last_edit_of_each_cell_in_narrow_and_wide_ranges() {
+    fn keep_the_order_of_the_edits_of_each_node_in_narrow_and_wide_ranges() {
         for (node_count, edit_count) in [(5, 10), (3000, 2000), (u32::MAX - 1, 2000)] {
-            let mut expected = BTreeMap::new();
+            let mut expected = Vec::new();
             let lists = Vec::from_iter((0..20).map(|value| {
                 let hashes = (0..edit_count).map(|index| mix_bits(u64::from(value) << 32 | index));
                 let cells = hashes.map(|hash| (hash as u32 % node_count, (hash >> 62) as u8));
@@ -102,7 +93,9 @@ mod tests {
                     value,
                 }))
             }));
-            let merged = merge_edits(&Vec::from_iter(lists.iter().map(Vec::as_slice)));
+            expected.sort_by_key(|((node, _), _)| *node);
+            let lists = Vec::from_iter(lists.iter().map(Vec::as_slice));
+            let merged = map_node_ranges(&lists, merge_edits).concat();
             assert!(
                 (merged
                     .iter()

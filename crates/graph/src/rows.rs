@@ -164,6 +164,15 @@ impl Rows {
         self.states.prefetch_row(node as usize);
     }
 
+    /// Starts loading the word or the state that `edit` overwrites.
+    #[inline(always)]
+    pub fn prefetch_cell(&self, edit: Edit) {
+        match self.get_words(edit.node).get(usize::from(edit.column)) {
+            Some(word) => prefetch_cache_line(word.as_ptr().cast()),
+            None => self.prefetch_state(edit.node),
+        }
+    }
+
     /// Returns [`FREE`] for a slot that is out of range.
     #[inline(always)]
     pub fn get_state(&self, node: u32) -> u8 {
@@ -254,27 +263,23 @@ impl Rows {
         change.wrapping_sub(hash_cell(node, column, self.get_state(node).into()))
     }
 
-    /// Applies `edits` in order. No other thread may be writing to their rows.
-    pub fn apply_edits<'a>(&self, edits: impl Iterator<Item = &'a Edit> + Clone) {
+    /// Applies `edits` in order, and returns the nodes whose states they set. No other thread may be
+    /// writing to their rows.
+    pub fn apply_edits<'a>(&self, edits: impl Iterator<Item = &'a Edit> + Clone) -> Vec<u32> {
         const PREFETCH_DISTANCE: usize = 32;
-        let mut digest_change = 0_u64;
+        let (mut digest_change, mut nodes) = (0_u64, Vec::new());
         let mut later_edits = edits.clone().skip(PREFETCH_DISTANCE);
         for &edit in edits {
-            if let Some(later_edit) = later_edits.next() {
-                match self
-                    .get_words(later_edit.node)
-                    .get(usize::from(later_edit.column))
-                {
-                    Some(word) => prefetch_cache_line(word.as_ptr().cast()),
-                    None => self.prefetch_state(later_edit.node),
-                }
-            }
+            later_edits
+                .next()
+                .inspect(|&&later| self.prefetch_cell(later));
             digest_change = digest_change.wrapping_add(self.compute_digest_change(edit));
             let words = self.get_words(edit.node);
             if edit.column != STATE_COLUMN {
                 words[usize::from(edit.column)].store(edit.value, Relaxed);
                 continue;
             }
+            nodes.push(edit.node);
             self.get_state_cell(edit.node)
                 .store(edit.value as u8, Release);
             if edit.value == u32::from(FREE) {
@@ -282,6 +287,7 @@ impl Rows {
             }
         }
         self.add_to_digest(digest_change);
+        nodes
     }
 }
 

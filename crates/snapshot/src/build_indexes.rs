@@ -1,11 +1,12 @@
 //! Builds the key tables and filter indexes of completely loaded stripes, on any number of threads.
 //!
-//! Each stripe is one task. Once all are done, each segment of a node filter is one task.
+//! Each stripe is one task. Once all are done, each segment of a node filter is one task. A thread that
+//! needs the result of a task runs it, or waits for the thread that is running it.
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once, OnceLock};
 use vecgraft_filter::{Segment, VectorOnlyDocument};
 use vecgraft_model::TableId;
 use vecgraft_state::catalog::Catalog;
@@ -20,11 +21,12 @@ pub(crate) struct IndexBuilder {
     /// Takes each of `appended_rows` once its stripe is indexed.
     node_rows: Vec<OnceLock<RowLists<u32>>>,
     next_stripe_index: AtomicUsize,
-    /// The segments that no thread has begun to build.
-    pending_segments: OnceLock<Mutex<BTreeSet<SegmentId>>>,
+    /// Each segment with the state of its task.
+    segments: OnceLock<Vec<(SegmentId, Once)>>,
+    next_segment_index: AtomicUsize,
     built_segments: Mutex<Vec<(TableId, Segment)>>,
-    /// Empty until `finish_keyspace`.
-    node_filters: NodeFilters,
+    empty_filters: NodeFilters,
+    node_filters: OnceLock<NodeFilters>,
 }
 
 impl IndexBuilder {
@@ -36,34 +38,38 @@ impl IndexBuilder {
             node_rows: keyspace.stripes.iter().map(|_| OnceLock::new()).collect(),
             stripes: keyspace.stripes.into_iter().map(RwLock::new).collect(),
             next_stripe_index: AtomicUsize::new(0),
-            pending_segments: OnceLock::new(),
+            segments: OnceLock::new(),
+            next_segment_index: AtomicUsize::new(0),
             built_segments: Mutex::default(),
-            node_filters: keyspace.node_filters,
+            empty_filters: keyspace.node_filters,
+            node_filters: OnceLock::new(),
         }
     }
 
-    /// Runs tasks until every task has been begun. No document may be appended afterwards.
-    pub fn run_tasks(&self) {
-        let take_index = || Some(self.next_stripe_index.fetch_add(1, Ordering::Relaxed));
-        for stripe_index in
-            std::iter::from_fn(take_index).take_while(|&index| index < self.stripes.len())
-        {
+    /// Runs tasks until all are done, and returns the node filters. No document may be appended afterwards.
+    pub fn build_indexes(&self) -> &NodeFilters {
+        for stripe_index in list_task_order(&self.next_stripe_index, self.stripes.len()) {
             self.index_stripe(stripe_index);
         }
         let node_rows =
             Vec::from_iter((0..self.stripes.len()).map(|index| self.index_stripe(index)));
-        let pending_segments = self.pending_segments.get_or_init(|| {
-            Mutex::new(
-                node_rows
-                    .iter()
-                    .flat_map(|rows| rows.list_segments())
-                    .collect(),
-            )
+        let segments = self.segments.get_or_init(|| {
+            let ids = BTreeSet::from_iter(node_rows.iter().flat_map(|rows| rows.list_segments()));
+            Vec::from_iter(ids.into_iter().map(|id| (id, Once::new())))
         });
-        let take_segment = || pending_segments.lock().pop_first();
-        while let Some(segment_id) = take_segment() {
-            self.build_segment(segment_id, &node_rows);
+        for index in list_task_order(&self.next_segment_index, segments.len()) {
+            let (segment_id, task) = &segments[index];
+            task.call_once(|| self.build_segment(*segment_id, &node_rows));
         }
+        self.node_filters.get_or_init(|| {
+            let mut filters = NodeFilters::from_catalog(&self.catalog);
+            for (table_id, segment) in std::mem::take(&mut *self.built_segments.lock()) {
+                (filters.find_filter_mut(table_id))
+                    .expect("a segment must have been built by its filter index")
+                    .insert_segment(segment);
+            }
+            filters
+        })
     }
 
     /// Waits if another thread is indexing the stripe.
@@ -80,7 +86,7 @@ impl IndexBuilder {
 
     fn build_segment(&self, segment_id: SegmentId, node_rows: &[&RowLists<u32>]) {
         let (table_id, segment_index) = segment_id;
-        let Some(filter) = self.node_filters.find_filter(table_id) else {
+        let Some(filter) = self.empty_filters.find_filter(table_id) else {
             return;
         };
         let stripes = Vec::from_iter(self.stripes.iter().map(RwLock::read));
@@ -105,21 +111,22 @@ impl IndexBuilder {
         self.built_segments.lock().push((table_id, segment));
     }
 
-    /// Every call of `run_tasks` must have returned.
-    pub fn finish_keyspace(mut self, layout: ShardLayout) -> Keyspace {
-        for (table_id, segment) in self.built_segments.into_inner() {
-            let filter = self.node_filters.find_filter_mut(table_id);
-            filter
-                .expect("a segment must have been built by its filter index")
-                .insert_segment(segment);
-        }
+    pub fn finish_keyspace(self, layout: ShardLayout) -> Keyspace {
+        self.build_indexes();
         let stripes = self.stripes.into_iter().map(RwLock::into_inner);
         Keyspace {
             layout,
             stripes: stripes.collect(),
-            node_filters: self.node_filters,
+            node_filters: (self.node_filters.into_inner()).expect("build_indexes sets them"),
         }
     }
+}
+
+/// Yields the tasks that no other thread has taken from `next_index`, and then all tasks.
+fn list_task_order(next_index: &AtomicUsize, task_count: usize) -> impl Iterator<Item = usize> {
+    std::iter::repeat_with(|| next_index.fetch_add(1, Ordering::Relaxed))
+        .take_while(move |&index| index < task_count)
+        .chain(0..task_count)
 }
 
 /// Returns the rows of a segment whose documents are still stored, each with its converted document.

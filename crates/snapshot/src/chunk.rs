@@ -63,6 +63,11 @@ impl ChunkId {
         (self, old_index)
     }
 
+    /// Returns whether the sketches depend on this chunk. A links chunk has the states and cells.
+    pub(crate) fn is_sketch_input(self) -> bool {
+        self.get_table_id().is_none() || matches!(self, Self::Links { .. })
+    }
+
     pub fn get_table_id(self) -> Option<TableId> {
         match self {
             Self::Documents { .. } | Self::KeyRange { .. } => None,

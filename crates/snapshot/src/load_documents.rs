@@ -3,7 +3,8 @@
 //! Invariant: a chunk, or a part of one, is parsed completely before any stripe changes.
 //!
 //! A chunk only appends to the stripes. Key tables and filter indexes are built once the last chunk
-//! has been loaded, in the background while the other sections arrive.
+//! has been loaded, in the background while the other sections arrive. Cell members and sketches follow
+//! once the links are complete too.
 
 use crate::build_indexes::IndexBuilder;
 use crate::renumber::{IdMap, OriginSlotAddress};
@@ -30,6 +31,8 @@ pub(crate) struct DocumentLoader {
     /// For each key range, the slots of its documents in their order.
     slot_lists: Mutex<HashMap<ChunkId, Vec<SlotList>>>,
     missing_chunk_count: AtomicUsize,
+    /// The chunks of documents and of links.
+    missing_sketch_input_count: AtomicUsize,
     index_threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -48,13 +51,15 @@ struct ParsedDocument<'a> {
 
 impl DocumentLoader {
     pub fn new(layout: ShardLayout, manifest: &Manifest) -> Self {
-        let chunk_ids = manifest.list_chunks().into_iter();
-        let chunk_count = chunk_ids.filter(|id| id.get_table_id().is_none()).count();
+        let chunk_ids = manifest.list_chunks();
+        let chunk_count = (chunk_ids.iter().filter(|id| id.get_table_id().is_none())).count();
+        let input_count = chunk_ids.iter().filter(|id| id.is_sketch_input()).count();
         Self {
             layout,
             shared: Arc::new(IndexBuilder::new(layout, manifest.0.catalog.clone())),
             slot_lists: Mutex::default(),
             missing_chunk_count: AtomicUsize::new(chunk_count),
+            missing_sketch_input_count: AtomicUsize::new(input_count),
             index_threads: Mutex::default(),
         }
     }
@@ -145,6 +150,16 @@ impl DocumentLoader {
         }
     }
 
+    /// Call it once for each loaded chunk that [`ChunkId::is_sketch_input`].
+    pub fn finish_sketch_input(&self, tables: &[Arc<Table>]) {
+        if (self.missing_sketch_input_count).fetch_sub(1, Ordering::AcqRel) == 1 {
+            let (shared, tables) = (self.shared.clone(), tables.to_vec());
+            // The redo or the verification does the work of a thread that cannot start.
+            let thread = INDEX_BUILD.spawn(move || build_sketches(&shared, &tables));
+            self.index_threads.lock().extend(thread);
+        }
+    }
+
     /// Derived state cannot describe a document from a later catalog. The redo writes it.
     fn is_described_by_catalog(&self, document: Document) -> bool {
         document.get_catalog_version() <= self.shared.catalog.version
@@ -154,10 +169,10 @@ impl DocumentLoader {
     fn start_index_threads(&self) {
         let spawn_thread = |_| {
             let shared = self.shared.clone();
-            INDEX_BUILD.spawn(move || shared.run_tasks()).ok()
+            INDEX_BUILD.spawn(move || _ = shared.build_indexes()).ok()
         };
         let thread_count = INDEX_BUILD.get_thread_count();
-        *self.index_threads.lock() = (0..thread_count).filter_map(spawn_thread).collect();
+        (self.index_threads.lock()).extend((0..thread_count).filter_map(spawn_thread));
     }
 
     /// The filter indexes are built in the order of the nodes. In the order of the key hash, that
@@ -239,12 +254,22 @@ impl DocumentLoader {
 
     pub fn finish(self) -> Keyspace {
         let tasks = (0..rayon::current_num_threads()).into_par_iter();
-        tasks.with_max_len(1).for_each(|_| self.shared.run_tasks());
+        (tasks.with_max_len(1)).for_each(|_| _ = self.shared.build_indexes());
         for thread in self.index_threads.into_inner() {
             thread.join().expect("building indexes must not panic");
         }
         let shared = Arc::into_inner(self.shared).expect("the index threads have ended");
         shared.finish_keyspace(self.layout)
+    }
+}
+
+fn build_sketches(builder: &IndexBuilder, tables: &[Arc<Table>]) {
+    for graph in tables.iter().filter_map(|table| table.graph.load_full()) {
+        graph.load_cell_members();
+    }
+    let filters = builder.build_indexes();
+    for table in tables {
+        (filters.find_filter(table.id)).inspect(|filter| table.update_sketches(filter, Vec::new()));
     }
 }
 

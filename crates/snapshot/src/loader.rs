@@ -197,71 +197,76 @@ impl Loader {
     ) -> Result<bool, SnapshotError> {
         let slots = self.manifest.get_slots(chunk_id)?;
         let malformed = |reason| SnapshotError::MalformedChunk { chunk_id, reason };
-        self.ledger
-            .load_once(chunk_id, first_rank, bounds.upper_bound, || {
-                let graph_result = match chunk_id {
-                    ChunkId::Documents { stripe_index, .. } => {
-                        let id_map = self.id_map.as_ref().expect("the manifest lists labels");
-                        (self
-                            .documents
-                            .load_slots(stripe_index, slots, bytes, id_map))
-                        .map_err(malformed)?;
-                        return Ok(ChunkState::Loaded);
-                    }
-                    ChunkId::KeyRange { stripe_index, .. } => {
-                        let ranks = self.manifest.get_key_ranks(stripe_index, slots);
-                        let end = bounds
-                            .next_rank
-                            .map_or(ranks.end, |rank| rank.min(ranks.end));
-                        let ranks = ranks.start.max(first_rank)..end;
-                        (self.documents)
-                            .load_key_range(chunk_id, ranks, bytes, &self.tables)
+        let is_completed =
+            self.ledger
+                .load_once(chunk_id, first_rank, bounds.upper_bound, || {
+                    let graph_result = match chunk_id {
+                        ChunkId::Documents { stripe_index, .. } => {
+                            let id_map = self.id_map.as_ref().expect("the manifest lists labels");
+                            (self
+                                .documents
+                                .load_slots(stripe_index, slots, bytes, id_map))
                             .map_err(malformed)?;
-                        if let Some(next_rank) = bounds.next_rank {
-                            return Ok(ChunkState::Missing { next_rank });
+                            return Ok(ChunkState::Loaded);
                         }
-                        self.documents.finish_chunk();
+                        ChunkId::KeyRange { stripe_index, .. } => {
+                            let ranks = self.manifest.get_key_ranks(stripe_index, slots);
+                            let end = bounds
+                                .next_rank
+                                .map_or(ranks.end, |rank| rank.min(ranks.end));
+                            let ranks = ranks.start.max(first_rank)..end;
+                            (self.documents)
+                                .load_key_range(chunk_id, ranks, bytes, &self.tables)
+                                .map_err(malformed)?;
+                            if let Some(next_rank) = bounds.next_rank {
+                                return Ok(ChunkState::Missing { next_rank });
+                            }
+                            self.documents.finish_chunk();
+                            return Ok(ChunkState::Loaded);
+                        }
+                        _ if bytes.is_empty() => return Ok(ChunkState::Dropped),
+                        ChunkId::Vectors { table_id, .. } => {
+                            let table = self.get_table(table_id);
+                            check_byte_count(bytes, slots.len() * table.vectors.get_vector_bytes())
+                                .map_err(malformed)?;
+                            import_vector_bytes(
+                                table,
+                                self.get_graph(table_id).as_deref(),
+                                slots,
+                                bytes,
+                            )?;
+                            return Ok(ChunkState::Loaded);
+                        }
+                        ChunkId::Checksums { table_id, .. } => {
+                            import_checksums(self.get_table(table_id), slots, bytes)
+                                .map_err(malformed)?;
+                            return Ok(ChunkState::Loaded);
+                        }
+                        ChunkId::Labels { table_id, .. } => {
+                            import_labels(self.get_table(table_id), slots, bytes)
+                        }
+                        ChunkId::Links { table_id, .. } => {
+                            self.import_to_graph(table_id, |graph| graph.import_rows(slots, bytes))
+                        }
+                        ChunkId::Codes {
+                            table_id,
+                            is_replacement,
+                            ..
+                        } => self.import_to_graph(table_id, |graph| {
+                            graph.import_codes(is_replacement, slots, bytes)
+                        }),
+                    };
+                    let Err(reason) = graph_result else {
                         return Ok(ChunkState::Loaded);
-                    }
-                    _ if bytes.is_empty() => return Ok(ChunkState::Dropped),
-                    ChunkId::Vectors { table_id, .. } => {
-                        let table = self.get_table(table_id);
-                        check_byte_count(bytes, slots.len() * table.vectors.get_vector_bytes())
-                            .map_err(malformed)?;
-                        import_vector_bytes(
-                            table,
-                            self.get_graph(table_id).as_deref(),
-                            slots,
-                            bytes,
-                        )?;
-                        return Ok(ChunkState::Loaded);
-                    }
-                    ChunkId::Checksums { table_id, .. } => {
-                        import_checksums(self.get_table(table_id), slots, bytes)
-                            .map_err(malformed)?;
-                        return Ok(ChunkState::Loaded);
-                    }
-                    ChunkId::Labels { table_id, .. } => {
-                        import_labels(self.get_table(table_id), slots, bytes)
-                    }
-                    ChunkId::Links { table_id, .. } => {
-                        self.import_to_graph(table_id, |graph| graph.import_rows(slots, bytes))
-                    }
-                    ChunkId::Codes {
-                        table_id,
-                        is_replacement,
-                        ..
-                    } => self.import_to_graph(table_id, |graph| {
-                        graph.import_codes(is_replacement, slots, bytes)
-                    }),
-                };
-                let Err(reason) = graph_result else {
-                    return Ok(ChunkState::Loaded);
-                };
-                self.graph_damage
-                    .get_or_init(|| malformed(reason).to_string());
-                Ok(ChunkState::Damaged)
-            })
+                    };
+                    self.graph_damage
+                        .get_or_init(|| malformed(reason).to_string());
+                    Ok(ChunkState::Damaged)
+                })?;
+        if is_completed && chunk_id.is_sketch_input() {
+            self.documents.finish_sketch_input(&self.tables);
+        }
+        Ok(is_completed)
     }
 
     /// Loads a vectors chunk whose bytes `fill` reads straight into their final memory.

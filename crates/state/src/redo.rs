@@ -6,6 +6,7 @@
 //! Labels need no order: all released ones are cleared, then the final documents set theirs.
 
 use crate::apply::ApplyError;
+use crate::keyspace::FilterId;
 use crate::local_graph::GraphMode;
 use crate::local_graph::PendingLinks;
 use crate::publish_lock::StateAccess;
@@ -36,7 +37,6 @@ impl Store {
             return Ok(());
         };
         state.undo_log.end_list();
-        (state.tables.iter()).for_each(|table| table.sketches.discard_sketches());
         self.started_index.store(last_index, Ordering::SeqCst);
         let (mut run, mut resume_index) = (Vec::new(), None);
         let entry_bytes: usize = entries.iter().map(|(_, bytes)| bytes.len()).sum();
@@ -94,7 +94,7 @@ impl State {
                 .map_err(|reason| ApplyError::Malformed { log_index, reason })
         })?;
         let (tables, graph_mode) = (self.tables.clone(), self.graph_mode);
-        let (table_results, ()) = rayon::join(
+        let (table_results, inserted_rows) = rayon::join(
             || {
                 (tables.par_iter())
                     .map(|table| redo_table(table, run, graph_mode))
@@ -105,10 +105,12 @@ impl State {
         if table_results?.contains(&GraphMode::Stale) {
             self.graph_mode = GraphMode::Stale;
         }
+        self.list_sketched_tables().update_sketches(&inserted_rows);
         Ok(())
     }
 
-    fn redo_documents(&mut self, run: &[Entry]) {
+    /// Returns the rows of node filters that have got a document.
+    fn redo_documents(&mut self, run: &[Entry]) -> Vec<(FilterId, u32)> {
         let changes = self.keyspace.find_net_changes(run, true).changes;
         let tables = self.tables.clone();
         let mut writer = SliceWriter::new(
@@ -118,8 +120,9 @@ impl State {
             &DefaultHoldPolicy,
         );
         writer.write_slice(&changes, || {});
-        let emptied_filters = writer.emptied_filters;
+        let (emptied_filters, inserted_rows) = (writer.emptied_filters, writer.inserted_rows);
         self.keyspace.remove_empty_filters(&emptied_filters);
+        inserted_rows
     }
 }
 

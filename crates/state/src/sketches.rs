@@ -1,7 +1,7 @@
 //! The sketches of a vector field's filter index, in the order of its graph's cells.
 //!
 //! Invariant: at each published position a table has no sketches, or has those of the documents and
-//! cells of that position. No answer depends on which.
+//! cells of that position. In a torn copy they follow its filter rows and cells. No answer depends on which.
 
 use crate::keyspace::FilterId;
 use crate::store::{State, Store};
@@ -63,18 +63,12 @@ impl TableSketches {
         let count_bytes = |sketches: &Sketches| sketches.get_memory_bytes(members.get_page_count());
         self.read_sketches(members, count_bytes).unwrap_or(0)
     }
-
-    /// Call it before documents change without `SketchedTables::update_sketches`.
-    pub(crate) fn discard_sketches(&self) {
-        self.published.store(None);
-        *self.writer.lock() = None;
-    }
 }
 
 impl Table {
     /// Follows the changes of `rows` in `filter` and all changes of the cells. If there are no sketches
     /// for the graph's cells, it builds them on the current rayon pool.
-    fn update_sketches(&self, filter: &FilterIndex, mut rows: Vec<u32>) {
+    pub fn update_sketches(&self, filter: &FilterIndex, mut rows: Vec<u32>) {
         let graph = self.graph.load();
         let Some(members) = graph.as_ref().and_then(|graph| graph.load_cell_members()) else {
             return;
@@ -108,7 +102,7 @@ impl SketchedTables {
 }
 
 impl Store {
-    /// Call it under the apply gate, after only graphs have changed or after a redo.
+    /// Call it under the apply gate, after only graphs have changed.
     pub fn refresh_sketches(&self) {
         let tables = self.state.read().list_sketched_tables();
         tables.update_sketches(&[]);

@@ -36,17 +36,17 @@ impl Store {
             Ok(()) => state.finish_torn_copy(),
             Err(_) => state.graph_mode = GraphMode::Stale,
         }
-        drop(state);
-        result.map(|()| self.refresh_sketches())
+        result
     }
 }
 
 impl State {
     /// Call it once documents and labels are exact.
     pub(crate) fn finish_torn_copy(&mut self) {
-        self.keyspace.repair_node_filters(|reference| {
+        let rows = self.keyspace.repair_node_filters(|reference| {
             find_table(&self.tables, reference.table_id)?.get_label(reference.node_id)
         });
+        self.list_sketched_tables().update_sketches(&rows);
         self.may_be_torn = false;
     }
 

@@ -5,8 +5,9 @@ use std::io;
 
 /// The shortest that Linux grants.
 const COMMIT_TIME_SLICE_NANOSECONDS: u64 = 100_000;
-/// Gives a tenth of a contended core, so a sync still advances on a saturated donor.
-const BACKGROUND_NICENESS_INCREMENT: i32 = 10;
+/// Gives each thread a quarter of a contended core. A fetch has up to one connection for each core, so that
+/// is the share of a sync on a saturated node. A link of 10 Gbit/s needs one to three cores on each end.
+const BACKGROUND_NICENESS_INCREMENT: i32 = 5;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Priority {

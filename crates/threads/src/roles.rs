@@ -69,7 +69,7 @@ pub const RESTORE: Role = Role("restore", Inherited, PerCore(|n| n + 8));
 /// Builds key tables and filter indexes, on all cores: the links and codes that arrive meanwhile
 /// need little CPU time.
 pub const INDEX_BUILD: Role = Role("index-build", Inherited, PerWorkers(1));
-/// Reads the next entries during a redo.
+/// Reads the next entries during a redo, and while a backlog is applied.
 pub const REDO_READER: Role = Role("redo-reader", Inherited, Fixed(1));
 /// One concurrent direct write of a flush.
 pub const VECTOR_WRITER: Role = Role("vector-writer", Inherited, Dynamic);

@@ -18,9 +18,11 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use vecgraft_store::{ChunkId, Manifest, PartBounds};
 
-/// Documents arrive with this leading fraction of the other chunks. Building the filter indexes then
-/// overlaps the wire time of links and codes.
-const DOCUMENT_FRACTION: f64 = 0.1;
+/// Documents arrive with this leading fraction of the codes. The other chunks keep the link busy while both ends
+/// work on documents. Building the filter indexes then overlaps the wire time of the rest.
+const DOCUMENT_FRACTION: f64 = 0.15;
+/// Links arrive with this leading fraction of the codes, so that building the sketches overlaps too.
+const LINK_FRACTION: f64 = 0.6;
 /// A table is filled in this many ranges in turn. Adjacent chunks share huge pages, and each of
 /// the threads that fault on one page together zeroes a page of its own.
 const TABLE_RANGE_COUNT: usize = 64;
@@ -196,6 +198,7 @@ fn order_chunks(manifest: &Manifest) -> Vec<ChunkId> {
     for section in chunk_ids.chunk_by(|left, right| left.is_in_same_section(*right)) {
         let (span, range_count) = match section[0] {
             ChunkId::KeyRange { .. } => (DOCUMENT_FRACTION, 1),
+            ChunkId::Links { .. } => (LINK_FRACTION, TABLE_RANGE_COUNT),
             _ => (1.0, TABLE_RANGE_COUNT),
         };
         let range_length = section.len().div_ceil(range_count);

@@ -20,6 +20,7 @@ use vecgraft_lifecycle::{Action, Progress, State};
 use vecgraft_log::{LogBounds, LogEntry, LogError};
 use vecgraft_model::{LogIndex, SyncMode};
 use vecgraft_store::{ApplyError, LoadedStore, Record, Store};
+use vecgraft_threads::roles::REDO_READER;
 
 const APPLY_BATCH_BYTES: usize = 4 << 20;
 /// How often an idle applier looks for damage and disk failures that other threads have found.
@@ -36,6 +37,8 @@ pub(crate) struct Applier {
     store: Option<Arc<Store>>,
     /// A backup or a long read can keep it in memory.
     dropped_store: Weak<Store>,
+    /// The entries after the cursor, if the last action has read them ahead.
+    next_entries: Vec<LogEntry>,
     memory_watch: MemoryWatch,
     disk_check_time: Instant,
     reload_time: Option<Instant>,
@@ -56,6 +59,7 @@ pub(crate) fn run_applier(
         state: State::Restoring,
         store: None,
         dropped_store: Weak::new(),
+        next_entries: Vec::new(),
         memory_watch: MemoryWatch::default(),
         disk_check_time: Instant::now(),
         reload_time: None,
@@ -95,6 +99,7 @@ impl Applier {
         let lifecycle = self.context.local.get_lifecycle();
         let damage = lifecycle.damage.as_deref().unwrap_or_default();
         self.state = lifecycle.state;
+        let next_entries = std::mem::take(&mut self.next_entries);
         match lifecycle.get_action() {
             Action::RestoreCheckpoint => self.restore_checkpoint(),
             Action::ReplayLog => self.replay_log(damage),
@@ -110,7 +115,7 @@ impl Applier {
             Action::RemoveCheckpoint => Ok(self.remove_checkpoint()),
             Action::Apply(store) => {
                 self.read_failure_time = None;
-                self.apply_entries(store)
+                self.apply_entries(store, next_entries)
             }
             Action::DropStore { needs_resync } => {
                 if needs_resync {
@@ -144,20 +149,50 @@ impl Applier {
             .handle_event(Event::Applied(get_progress(store)));
     }
 
-    fn apply_entries(&mut self, store: &Store) -> Outcome {
+    /// `entries` follow the cursor of `store`, and may be empty.
+    fn apply_entries(&mut self, store: &Store, mut entries: Vec<LogEntry>) -> Outcome {
         if !self.maintain_local_graphs(store).map_err(classify_error)? {
             self.wait_for_entries(store, pending::<()>());
         }
-        let entries = self.read_entries(store, APPLY_BATCH_BYTES)?;
-        let mut records = entries.iter().map(|entry| (entry.index, &entry.record[..]));
-        while records.len() > 0 {
-            let report_skipped = |log_index| self.context.writes.note_skipped_record(log_index);
-            (store.apply_group(&mut records, report_skipped)).map_err(classify_error)?;
-            self.report_progress(store);
+        self.check_store(store)?;
+        if entries.is_empty() {
+            entries = self.read_log(store.get_cursor().log_index, APPLY_BATCH_BYTES)?;
         }
+        self.check_growth(store, &entries)?;
+        let mut records = entries.iter().map(|entry| (entry.index, &entry.record[..]));
+        let next_entries = self.read_ahead(&entries, APPLY_BATCH_BYTES, || {
+            while records.len() > 0 {
+                let report_skipped = |index| self.context.writes.note_skipped_record(index);
+                (store.apply_group(&mut records, report_skipped)).map_err(classify_error)?;
+                self.report_progress(store);
+            }
+            Ok(())
+        })?;
         self.check_disk();
         self.check_memory(store, &entries)?;
+        self.next_entries = next_entries;
         Ok(Event::Tick)
+    }
+
+    /// Calls `apply`. If `entries` fill half a batch of `max_bytes`, another thread reads the next batch
+    /// meanwhile. Otherwise, and at the limit on threads, the result is empty.
+    fn read_ahead(
+        &self,
+        entries: &[LogEntry],
+        max_bytes: usize,
+        apply: impl FnOnce() -> Outcome<()>,
+    ) -> Outcome<Vec<LogEntry>> {
+        let byte_count: usize = entries.iter().map(|entry| entry.record.len()).sum();
+        let last_entry = entries.last().filter(|_| byte_count >= max_bytes / 2);
+        std::thread::scope(|scope| {
+            let reader = last_entry.and_then(|entry| {
+                (REDO_READER.spawn_scoped(scope, || self.read_log(entry.index, max_bytes))).ok()
+            });
+            apply()?;
+            reader.map_or(Ok(Vec::new()), |reader| {
+                reader.join().expect("a panic ends the process")
+            })
+        })
     }
 
     /// Returns once an entry can be applied, the state changes or `interruption` resolves.

@@ -7,7 +7,6 @@ use std::future::pending;
 use vecgraft_log::LogEntry;
 use vecgraft_model::LogIndex;
 use vecgraft_store::{Damage, Store};
-use vecgraft_threads::roles::REDO_READER;
 
 /// A redo holds several times its batch, so a batch is the memory limit divided by this.
 const MEMORY_LIMIT_DIVISOR: u64 = 64;
@@ -33,16 +32,11 @@ impl Applier {
         }
         self.wait_for_entries(store, pending::<()>());
         let mut entries = self.read_entries(store, batch_bytes)?;
-        while let Some(last_index) = entries.last().map(|entry| entry.index) {
-            let next_entries = std::thread::scope(|scope| {
-                let reader =
-                    REDO_READER.spawn_scoped(scope, || self.read_log(last_index, batch_bytes));
-                let reader = reader.expect("cannot start the redo reader thread");
-                store
-                    .redo(&list_records(&entries))
-                    .map_err(report_data_damage)?;
+        while !entries.is_empty() {
+            let next_entries = self.read_ahead(&entries, batch_bytes, || {
+                (store.redo(&list_records(&entries))).map_err(report_data_damage)?;
                 self.report_progress(store);
-                reader.join().expect("a panic ends the process")
+                Ok(())
             })?;
             self.check_memory(store, &entries)?;
             self.check_store(store)?;

@@ -11,6 +11,8 @@ use rayon::prelude::*;
 use std::sync::Arc;
 
 const TASK_PAGE_COUNT: usize = 256;
+/// An update of this many rows takes about 0.1 ms for each column.
+const MIN_PARALLEL_ROW_COUNT: usize = 1024;
 /// A column is replaced once a bin has received this multiple of its share of all entries.
 const MAX_BIN_LOAD: usize = 2;
 /// A replacement gets one page for this many updated rows.
@@ -97,8 +99,13 @@ impl SketchWriter {
                 });
             }
         };
-        (self.sketches.columns.iter().zip(&mut self.write_counts))
-            .for_each(|(column, counts)| write_rows(column, counts));
+        let (columns, counts) = (&self.sketches.columns, &mut self.write_counts);
+        match rows.len() < MIN_PARALLEL_ROW_COUNT {
+            true => (columns.iter().zip(counts)).for_each(|(own, counts)| write_rows(own, counts)),
+            false => {
+                (columns.par_iter().zip(counts)).for_each(|(own, counts)| write_rows(own, counts))
+            }
+        }
         let Some(mut replacement) =
             (self.replacement.take()).or_else(|| self.begin_replacement(index, layout))
         else {

@@ -16,7 +16,6 @@ pub(crate) mod table;
 use crate::Graph;
 use crate::delta::Delta;
 use crate::graph::View;
-use crate::rows::STATE_COLUMN;
 use members::CellMembers;
 use std::sync::Arc;
 
@@ -57,25 +56,22 @@ impl Graph {
         self.cell_members.get()
     }
 
-    /// Call it after the row edits of `deltas`, and before `view`, which follows them, is stored.
-    pub(crate) fn apply_cell_changes(&self, deltas: &[Delta], view: &View) {
+    /// Call it after the row edits of `deltas`, which set the states of `nodes`, and before `view`,
+    /// which follows them, is stored.
+    pub(crate) fn apply_cell_changes(&self, deltas: &[Delta], mut nodes: Vec<u32>, view: &View) {
         let all_changes = deltas.iter().map(|delta| &delta.cell_changes);
         (all_changes.clone())
             .for_each(|changes| self.cells.apply_assignments(&changes.assignments));
         let Some(members) = self.get_cell_members() else {
             return;
         };
-        let edits = deltas.iter().flat_map(|delta| &delta.edits);
         let assignments = all_changes.clone().flat_map(|changes| &changes.assignments);
-        let nodes = (edits
-            .filter(|edit| edit.column == STATE_COLUMN)
-            .map(|edit| edit.node))
-        .chain(assignments.map(|&(node, _)| node));
+        nodes.extend(assignments.map(|&(node, _)| node));
         let refreshed_cells =
             (all_changes.flat_map(|changes| &changes.centroids)).map(|change| change.cell);
         members.update_nodes(
             self,
-            &Vec::from_iter(nodes),
+            &nodes,
             refreshed_cells,
             view.compute_target_cell_size(),
         );

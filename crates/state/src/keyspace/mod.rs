@@ -76,8 +76,7 @@ pub struct Keyspace {
 impl Keyspace {
     pub fn new(layout: ShardLayout, catalog: &Catalog) -> Self {
         let stripes = std::iter::repeat_with(Stripe::default).take(layout.get_stripe_count());
-        let mut node_filters = NodeFilters::default();
-        node_filters.set_catalog(catalog);
+        let node_filters = NodeFilters::from_catalog(catalog);
         Self {
             layout,
             stripes: stripes.collect(),
@@ -170,13 +169,14 @@ impl Keyspace {
         (ids.concat(), rows.concat())
     }
 
-    /// Makes the node filters of a formerly torn copy exact. `get_label` must be exact.
+    /// Makes the node filters of a formerly torn copy exact. `get_label` must be exact. Returns
+    /// the repaired rows.
     pub(crate) fn repair_node_filters(
         &mut self,
         get_label: impl Fn(VectorReference) -> Option<DocumentId> + Sync,
-    ) {
+    ) -> Vec<(FilterId, u32)> {
         self.node_filters
-            .repair_contested_rows(|reference| self.get_document(get_label(reference)?));
+            .repair_contested_rows(|reference| self.get_document(get_label(reference)?))
     }
 
     /// Returns the stored document, which [`Catalog::is_deleted`] may hide from clients.

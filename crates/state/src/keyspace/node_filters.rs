@@ -4,6 +4,7 @@
 //! Invariant: between runs, its members are the nodes that stored documents refer to. A torn copy can have several
 //! documents for one node; [`NodeFilters::repair_contested_rows`] makes those rows exact.
 
+use super::FilterId;
 use crate::catalog::Catalog;
 use crate::document::{Document, VectorReference};
 use hashbrown::HashMap;
@@ -43,6 +44,12 @@ impl<Locator: Clone> RowLists<Locator> {
 pub struct NodeFilters(Vec<(TableId, Arc<FilterIndex>)>);
 
 impl NodeFilters {
+    pub fn from_catalog(catalog: &Catalog) -> Self {
+        let mut filters = Self::default();
+        filters.set_catalog(catalog);
+        filters
+    }
+
     /// Adopts `catalog`, and returns the filter indexes of the fields that it no longer has.
     pub(crate) fn set_catalog(&mut self, catalog: &Catalog) -> Vec<Arc<FilterIndex>> {
         let is_dropped = |(table_id, _): &mut (TableId, _)| {
@@ -95,11 +102,13 @@ impl NodeFilters {
         })
     }
 
-    /// Call it when each node has at most one document, which `find_document` returns.
+    /// Call it when each node has at most one document, which `find_document` returns. Returns
+    /// the repaired rows.
     pub(crate) fn repair_contested_rows<'a>(
         &self,
         find_document: impl Fn(VectorReference) -> Option<Document<'a>>,
-    ) {
+    ) -> Vec<(FilterId, u32)> {
+        let mut repaired_rows = Vec::new();
         for &(table_id, ref filter) in &self.0 {
             let list_updates = |row| {
                 let node_id = NodeId(row);
@@ -110,10 +119,12 @@ impl NodeFilters {
                     new_document,
                 })
             };
-            let updates =
-                Vec::from_iter(filter.take_contested_rows().iter().flat_map(list_updates));
+            let rows = filter.take_contested_rows();
+            let updates = Vec::from_iter(rows.iter().flat_map(list_updates));
             update_filters([(&**filter, &updates[..])], true, &DefaultHoldPolicy);
+            repaired_rows.extend(rows.iter().map(|row| (FilterId::Node(table_id), row)));
         }
+        repaired_rows
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -5,7 +5,9 @@ use crate::fixture::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::ops::Bound;
+use vecgraft_filter::CompiledFilter;
 use vecgraft_model::*;
+use vecgraft_state::keyspace::KeyHash;
 use vecgraft_store::{
     ExecuteReads, ExportSnapshot, Loader, LoaderOptions, SearchContext, Store, StoreOptions,
 };
@@ -170,9 +172,59 @@ impl Catalog {
             self.commit_churn(200);
         }
         let replica = loader.finish().unwrap().store;
-        replica.redo(self.list_missing_entries(&replica)).unwrap();
+        for entries in self.list_missing_entries(&replica).chunks(10) {
+            replica.redo(entries).unwrap();
+        }
         assert_eq!(replica.verify(), Ok(()));
+        self.check_sketches(&replica);
         replica
+    }
+
+    /// Asserts that the sketches select each document by its tag and by its number.
+    fn check_sketches(&self, store: &Store) {
+        let state = store.state.read();
+        let (table, definition) = (&state.tables[0], &state.catalog.indexes[0].definition);
+        let graph = table.graph.load_full().unwrap();
+        let members = graph.get_cell_members().unwrap();
+        let pages = Vec::from_iter(0..members.get_page_count() as u32);
+        let select_entries = |filter: Filter| {
+            let filter = CompiledFilter::compile_filter(&filter, definition).unwrap();
+            let mut masks = vec![u64::MAX; pages.len()];
+            let sketch_filter = table.sketches.convert_filter(members, &filter).unwrap();
+            sketch_filter.select_entries(&pages, &mut masks);
+            masks
+        };
+        let tag_masks = Vec::from_iter((0..TAG_COUNT).map(|tag| {
+            select_entries(Filter::Tag {
+                attribute: "t".into(),
+                tags: vec![tag.to_string().into()],
+            })
+        }));
+        let width = NUMBER_LIMIT / CATEGORY_COUNT;
+        let number_masks = Vec::from_iter((0..CATEGORY_COUNT).map(|category| {
+            let condition = Condition {
+                numbers: category * width..(category + 1) * width,
+                tag_count: TAG_COUNT,
+            };
+            select_entries(condition.to_filter())
+        }));
+        for (key_index, document) in self.documents.iter().enumerate() {
+            let Some(Document { number, tag, .. }) = *document else {
+                continue;
+            };
+            let key = format!("d:{key_index}").into_bytes();
+            let stored = state
+                .keyspace
+                .find_document(KeyHash::compute_hash(&key), &key);
+            let node_id = stored.unwrap().find_node_id(table.id).unwrap();
+            let entry = members.find_entry(node_id.0).unwrap();
+            for masks in [
+                &tag_masks[tag as usize],
+                &number_masks[(number / width) as usize],
+            ] {
+                assert_eq!(masks[entry / 64] >> (entry % 64) & 1, 1, "d:{key_index}");
+            }
+        }
     }
 
     fn list_missing_entries(&self, replica: &Store) -> &[(LogIndex, bytes::Bytes)] {
