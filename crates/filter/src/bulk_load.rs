@@ -2,6 +2,7 @@
 
 use crate::analyzer::StopWords;
 use crate::field_types::parse_field_number;
+use crate::fingerprint::{NO_TERM, add_term, compute_fingerprint};
 use crate::index::FilterIndex;
 use crate::numeric_index::NumericIndexBuilder;
 use crate::segment::*;
@@ -12,8 +13,6 @@ use crate::word_order::WordHashes;
 use roaring::RoaringBitmap;
 use vecgraft_model::{FieldDefinition, FieldKind, IndexOptions};
 
-/// The first this many documents predict the size of a field's batch.
-const SAMPLE_DOCUMENT_COUNT: usize = 1024;
 /// Documents are prefetched this many ahead, which covers the latency of memory even if they have no
 /// indexed field.
 const PREFETCH_DISTANCE: usize = 24;
@@ -32,10 +31,6 @@ impl OffsetSet {
         }
         let word = &mut self.0[word_index];
         std::mem::replace(word, *word | mask) & mask == 0
-    }
-
-    fn count_offsets(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
     /// Returns the indexes of `offsets`, which are the members of this set, by ascending offset.
@@ -82,13 +77,6 @@ impl FieldBuilder {
         }
     }
 
-    /// Call it after `SAMPLE_DOCUMENT_COUNT` of `document_count` documents.
-    fn reserve_rows(&mut self, document_count: usize) {
-        if let Self::Terms(_, batch, present) = self {
-            batch.reserve_rows(present.count_offsets() * document_count / SAMPLE_DOCUMENT_COUNT);
-        }
-    }
-
     /// Rows must ascend.
     #[inline]
     fn push_document(
@@ -97,11 +85,12 @@ impl FieldBuilder {
         stop_words: &StopWords,
         row: u32,
         document: &impl DocumentFields,
+        value: Option<&[u8]>,
     ) {
         let (identifier, offset) = (&definition.identifier, row % SEGMENT_ROW_COUNT);
         match self {
             Self::Terms(terms, batch, present) => {
-                if let Some(value) = document.get_value(identifier) {
+                if let Some(value) = value {
                     present.insert_offset(offset);
                     (terms.bounds).edit_row(row, SortPrefix::from_value(Some(value), false), true);
                     batch.begin_row(row);
@@ -109,19 +98,22 @@ impl FieldBuilder {
                         WordHashes::default(),
                         matches!(definition.kind, FieldKind::Text),
                     );
+                    let mut fingerprint = NO_TERM;
                     visit_terms(&definition.kind, value, |term| {
                         terms.push_term(batch, term);
+                        let hash = hash_term(term);
+                        fingerprint = add_term(fingerprint, compute_fingerprint(hash));
                         if is_text {
-                            hashes.push_word(term, hash_term(term), stop_words);
+                            hashes.push_word(term, hash, stop_words);
                         }
                     });
+                    terms.set_fingerprint(offset, fingerprint);
                     terms.set_words(row, &hashes);
                 }
             }
             Self::Numeric(numbers, present) => {
-                if let Some(number) = document
-                    .get_value(identifier)
-                    .and_then(|value| parse_field_number(&definition.kind, value))
+                if let Some(number) =
+                    value.and_then(|value| parse_field_number(&definition.kind, value))
                 {
                     numbers.push_value(offset, number);
                     present.insert_offset(offset);
@@ -176,6 +168,7 @@ impl FilterIndex {
             (NumericIndexBuilder::default(), OffsetSet::default());
         let (key_encoder, mut key_bounds) =
             (KeyEncoder::new(&self.definition), BlockBounds::default());
+        let mut values = vec![None; definitions.len()];
         for (rank, &index) in order.iter().enumerate() {
             let find_later = |distance| {
                 order
@@ -188,12 +181,11 @@ impl FilterIndex {
             if let Some((_, document)) = find_later(PREFETCH_DISTANCE) {
                 document.prefetch_fields();
             }
-            if rank == SAMPLE_DOCUMENT_COUNT {
-                (builders.iter_mut()).for_each(|builder| builder.reserve_rows(order.len()));
-            }
             let (row, document) = &documents[index as usize];
-            for (builder, definition) in builders.iter_mut().zip(definitions) {
-                builder.push_document(definition, &stop_words, *row, document);
+            document.read_values(definitions, &mut values);
+            for ((builder, definition), &value) in builders.iter_mut().zip(definitions).zip(&values)
+            {
+                builder.push_document(definition, &stop_words, *row, document, value);
             }
             if let Some(time) = get_expiry(document) {
                 expiries.push_value(row % SEGMENT_ROW_COUNT, time);

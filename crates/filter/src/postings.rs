@@ -136,11 +136,8 @@ impl Postings {
             (Self::Bitmap(rows), _) if new_rows.len() > MAX_LIST_LENGTH => {
                 **rows |= create_bitmap(new_rows)
             }
-            (Self::Bitmap(rows), _) => {
-                // New rows are mostly the highest, where `try_push` avoids the search.
-                (new_rows.iter())
-                    .for_each(|&row| _ = rows.try_push(row).is_ok() || rows.insert(row));
-            }
+            // `try_push` would scan a dense container for its maximum.
+            (Self::Bitmap(rows), _) => rows.extend(new_rows),
         }
     }
 

@@ -17,6 +17,7 @@ use roaring::RoaringBitmap;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU16, AtomicU64};
 use std::sync::{Arc, OnceLock};
+use vecgraft_model::FieldDefinition;
 use vecgraft_model::FieldKind;
 
 /// Rows that share `row / SEGMENT_ROW_COUNT` are in one segment.
@@ -46,6 +47,13 @@ pub trait DocumentFields {
 
     /// Returns the value of the hash field `identifier`, which has the type TAG, NUMERIC or TEXT.
     fn get_value(&self, identifier: &[u8]) -> Option<&[u8]>;
+
+    /// Sets each of `values` to the `get_value` of one of `fields`. That of a VECTOR field is unspecified.
+    fn read_values<'a>(&'a self, fields: &[FieldDefinition], values: &mut [Option<&'a [u8]>]) {
+        for (field, value) in fields.iter().zip(values) {
+            *value = self.get_value(&field.identifier);
+        }
+    }
 
     /// Returns whether the document has the hash field `identifier`, which has the type VECTOR.
     fn has_vector(&self, identifier: &[u8]) -> bool;

@@ -7,7 +7,7 @@ use crate::term_index::{TermBytes, count_heap_bytes, hash_term};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use vecgraft_memory::{get_process_memory_limit, prefetch_cache_line};
+use vecgraft_memory::{Buffer, get_process_memory_limit, prefetch_cache_line};
 
 /// A batch is inserted once it has this many postings.
 const MAX_POSTING_COUNT: usize = 1 << 22;
@@ -50,23 +50,24 @@ impl Drop for Charge {
     }
 }
 
-/// Terms are numbered from 0.
+/// Terms are numbered from 0. The large arrays are `Buffer`s for their huge pages: on the heap, page faults
+/// and page walks took a fifth of a load.
 #[derive(Default)]
 pub(crate) struct TermBatch {
     /// Randomly seeded.
     hasher: DefaultHashBuilder,
     /// Keys with their numbers, by linear probing, because `HashTable` cannot prefetch. Its length is
     /// 0 or a power of two, and it is at most half full.
-    short_terms: Vec<u128>,
+    short_terms: Buffer<u128>,
     /// The key of each term number, or `NO_KEY` for a long term.
     keys: Vec<u128>,
     long_terms: HashTable<(TermBytes, u32)>,
     /// The term number of each posting. It is set once the posting has left `pending_keys`.
-    postings: Vec<u32>,
+    postings: Buffer<u32>,
     /// (key, hash, index into `postings`)
     pending_keys: Vec<(u128, usize, usize)>,
     /// Each row with the index of its first posting.
-    rows: Vec<(u32, u32)>,
+    rows: Buffer<[u32; 2]>,
     /// The heap bytes of `long_terms`.
     heap_bytes: usize,
     charge: Charge,
@@ -124,22 +125,10 @@ fn find_entry(table: &mut [u128], key: u128, hash: usize) -> &mut u128 {
 }
 
 impl TermBatch {
-    /// Allocates for `row_count` rows like those so far. Growing by doubling would touch twice the
-    /// memory, and fresh pages are a third of the cost of a load.
-    pub fn reserve_rows(&mut self, row_count: usize) {
-        let posting_count = (self.postings.len() * row_count).checked_div(self.rows.len());
-        // An eighth more covers the error of the estimate.
-        let posting_count = posting_count.map_or(0, |count| count.min(MAX_POSTING_COUNT) * 9 / 8);
-        self.postings
-            .reserve_exact(posting_count.saturating_sub(self.postings.len()));
-        self.rows
-            .reserve_exact(row_count.saturating_sub(self.rows.len()));
-    }
-
     /// The following terms belong to `row`.
     #[inline]
     pub fn begin_row(&mut self, row: u32) {
-        self.rows.push((row, self.postings.len() as u32));
+        (self.rows).push_element([row, self.postings.len() as u32]);
     }
 
     #[inline]
@@ -152,7 +141,7 @@ impl TermBatch {
         let table_index = hash & self.short_terms.len().wrapping_sub(1);
         prefetch_cache_line(self.short_terms.as_ptr().wrapping_add(table_index).cast());
         self.pending_keys.push((key, hash, self.postings.len()));
-        self.postings.push(0);
+        self.postings.push_element(0);
         if self.pending_keys.len() == LOOKUP_GROUP_SIZE {
             self.look_up_pending_keys();
         }
@@ -169,14 +158,16 @@ impl TermBatch {
             self.heap_bytes += count_heap_bytes(term);
             (TermBytes::from_slice(term), self.keys.len() as u32 - 1)
         });
-        self.postings.push(entry.get().1);
+        self.postings.push_element(entry.get().1);
     }
 
     #[inline(never)]
     fn look_up_pending_keys(&mut self) {
         let min_length = 2 * (self.keys.len() + self.pending_keys.len());
         if self.short_terms.len() < min_length {
-            self.short_terms = vec![NO_KEY; min_length.next_power_of_two()];
+            self.short_terms = Buffer::from_zeros(min_length.next_power_of_two());
+            // A read of a fresh page would take a page fault of its own.
+            self.short_terms.fill(NO_KEY);
             for (&key, number) in self.keys.iter().zip(0..).filter(|(key, _)| **key != NO_KEY) {
                 *find_entry(
                     &mut self.short_terms,
@@ -185,14 +176,15 @@ impl TermBatch {
                 ) = key | number;
             }
         }
+        let (short_terms, postings) = (&mut *self.short_terms, &mut *self.postings);
         for (key, hash, index) in self.pending_keys.drain(..) {
-            let entry = find_entry(&mut self.short_terms, key, hash);
+            let entry = find_entry(short_terms, key, hash);
             if *entry == NO_KEY {
                 // A value of 2^28 distinct terms would exceed the size of a document.
                 *entry = key | self.keys.len() as u128;
                 self.keys.push(key);
             }
-            self.postings[index] = (*entry & NUMBER_MASK) as u32;
+            postings[index] = (*entry & NUMBER_MASK) as u32;
         }
     }
 
@@ -210,8 +202,7 @@ impl TermBatch {
     #[cold]
     pub fn take_terms(&mut self) -> Self {
         let batch = std::mem::take(self);
-        self.rows
-            .extend(batch.rows.last().map(|&(row, _)| (row, 0)));
+        batch.rows.last().inspect(|&&[row, _]| self.begin_row(row));
         batch
     }
 
@@ -225,16 +216,19 @@ impl TermBatch {
         let mut offsets = vec![0_u32; self.count_terms() + 1];
         (self.postings.iter()).for_each(|&number| offsets[number as usize] += 1);
         (1..offsets.len()).for_each(|number| offsets[number] += offsets[number - 1]);
-        let mut rows = vec![0; self.postings.len()];
-        for &(row, first_index) in self.rows.iter().rev() {
-            for number in self.postings.drain(first_index as usize..) {
+        let mut buffer = Buffer::from_zeros(self.postings.len());
+        let (rows, mut postings) = (&mut *buffer, &*self.postings);
+        for &[row, first_index] in self.rows.iter().rev() {
+            let numbers;
+            (postings, numbers) = postings.split_at(first_index as usize);
+            for &number in numbers {
                 offsets[number as usize] -= 1;
                 rows[offsets[number as usize] as usize] = row;
             }
         }
         // The posting lists can reuse this memory.
         drop((self.postings, self.short_terms));
-        let is_ascending = self.rows.is_sorted_by_key(|(row, _)| row);
+        let is_ascending = self.rows.is_sorted_by_key(|[row, _]| row);
         let mut visit_term = |term: &[u8], number: usize| {
             let rows = &mut rows[offsets[number] as usize..offsets[number + 1] as usize];
             if !is_ascending {

@@ -163,6 +163,11 @@ impl TermIndex {
         self.fingerprints.get_value(offset)
     }
 
+    #[inline]
+    pub fn set_fingerprint(&mut self, offset: u32, fingerprint: u16) {
+        self.fingerprints.set_value(offset, fingerprint);
+    }
+
     pub fn share_fingerprints(&self) -> Option<Arc<[AtomicU16]>> {
         self.fingerprints.share_values()
     }
@@ -176,13 +181,22 @@ impl TermIndex {
             (self.table.entries).prefetch_postings(edits.iter().map(|edit| edit.hash));
             for edit in edits {
                 match edit.is_insert {
-                    true => self.insert_postings(&edit.term, edit.hash, &mut [edit.row]),
+                    true => {
+                        let offset = edit.row % SEGMENT_ROW_COUNT;
+                        let term_fingerprint = compute_fingerprint(edit.hash);
+                        self.set_fingerprint(
+                            offset,
+                            add_term(self.get_fingerprint(offset), term_fingerprint),
+                        );
+                        self.insert_postings(&edit.term, edit.hash, &mut [edit.row]);
+                    }
                     false => self.remove_posting(&edit.term, edit.hash, edit.row),
                 }
             }
         }
     }
 
+    /// The caller sets the fingerprints of the rows.
     pub fn insert_batch(&mut self, mut batch: TermBatch) {
         self.table.entries.reserve_terms(batch.count_terms());
         batch.visit_terms(|term, rows| self.insert_postings(term, hash_term(term), rows));
@@ -202,10 +216,6 @@ impl TermIndex {
     fn insert_postings(&mut self, term: &[u8], hash: u64, rows: &mut [u32]) {
         let distinct_count = move_repeats(rows);
         let distinct_rows = &rows[..distinct_count];
-        for offset in distinct_rows.iter().map(|row| row % SEGMENT_ROW_COUNT) {
-            let fingerprint = add_term(self.get_fingerprint(offset), compute_fingerprint(hash));
-            self.fingerprints.set_value(offset, fingerprint);
-        }
         let insertion = self.table.insert_rows(term, hash, distinct_rows);
         if matches!(insertion, Insertion::NewTerm) {
             self.vocabulary.push_term(term, hash);

@@ -4,6 +4,7 @@
 
 mod allocator;
 mod atomic_table;
+mod buffer;
 mod huge_pages;
 mod process;
 mod row_table;
@@ -12,6 +13,7 @@ mod shared_copy;
 
 pub use allocator::ReleasingAllocator;
 pub use atomic_table::{AtomicCell, AtomicTable};
+pub use buffer::Buffer;
 pub use huge_pages::{HUGE_PAGE_BYTES, HugePagePolicy, set_huge_page_budget};
 pub use process::{
     get_process_memory_limit, get_spare_memory_bytes, get_tmpfs_bytes, measure_free_memory,

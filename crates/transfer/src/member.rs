@@ -20,7 +20,7 @@ use vecgraft_store::{ChunkId, Manifest, PartBounds};
 
 /// Documents arrive with this leading fraction of the codes. The other chunks keep the link busy while both ends
 /// work on documents. Building the filter indexes then overlaps the wire time of the rest.
-const DOCUMENT_FRACTION: f64 = 0.15;
+const DOCUMENT_FRACTION: f64 = 0.06;
 /// Links arrive with this leading fraction of the codes, so that building the sketches overlaps too.
 const LINK_FRACTION: f64 = 0.6;
 /// A table is filled in this many ranges in turn. Adjacent chunks share huge pages, and each of

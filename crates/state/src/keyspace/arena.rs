@@ -4,7 +4,7 @@
 //! class's last cell into it, so memory follows the live bytes even when document sizes drift.
 //! Each cell starts with the index of the slot that refers to it, so that the slot can be updated.
 
-use super::buffer::Buffer;
+use vecgraft_memory::Buffer;
 
 const OWNER_BYTES: usize = 4;
 /// Larger cells are separate heap allocations.

@@ -5,9 +5,8 @@
 
 use super::PREFETCH_GROUP_SIZE;
 use super::arena::{Arena, CellAddress};
-use super::buffer::Buffer;
 use crate::document::Document;
-use vecgraft_memory::prefetch_bytes;
+use vecgraft_memory::{Buffer, prefetch_bytes};
 
 const NO_SLOT: u32 = u32::MAX;
 /// The size of the bitmap with which a rebuild of the key table looks for repeated keys.

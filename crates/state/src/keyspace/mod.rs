@@ -1,7 +1,6 @@
 //! All documents of a store, partitioned by key hash into shards and their stripes.
 
 mod arena;
-mod buffer;
 mod counts;
 mod document_table;
 mod expiry_queue;
@@ -21,12 +20,13 @@ pub use stripe::Stripe;
 pub(crate) use stripe::compute_reference_digest;
 
 use crate::catalog::{Catalog, IndexSet};
-use crate::document::{Document, VectorReference};
+use crate::document::{Document, FieldValue, VectorReference};
 use crate::replay::{map_tasks, set_labels};
 use crate::table::Table;
 use std::sync::Arc;
 use vecgraft_filter::{DocumentFields, FilterIndex};
 use vecgraft_memory::prefetch_bytes;
+use vecgraft_model::FieldDefinition;
 use vecgraft_model::TableId;
 
 /// The number of lookups whose cache misses are overlapped.
@@ -47,6 +47,22 @@ impl DocumentFields for Document<'_> {
     #[inline]
     fn get_value(&self, identifier: &[u8]) -> Option<&[u8]> {
         self.find_inline_value(identifier)
+    }
+
+    #[inline]
+    fn read_values<'a>(&'a self, fields: &[FieldDefinition], values: &mut [Option<&'a [u8]>]) {
+        values.fill(None);
+        for (name, value) in self.get_fields() {
+            for (field, output) in fields.iter().zip(&mut *values) {
+                // Most names differ in these, which spares a call.
+                if (name.len(), name.first()) == (field.identifier.len(), field.identifier.first())
+                    && *name == *field.identifier
+                    && let FieldValue::Inline(value) = value
+                {
+                    *output = Some(value);
+                }
+            }
+        }
     }
 
     #[inline]

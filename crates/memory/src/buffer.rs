@@ -4,11 +4,11 @@
 //! anonymous mapping that grows with `mremap`, which moves page tables and no data.
 #![allow(unsafe_code)]
 
+use crate::{HUGE_PAGE_BYTES, HugePagePolicy};
 use bytemuck::Pod;
 use memmap2::{Advice, MmapMut, MmapOptions, RemapOptions, UncheckedAdvice};
 use std::alloc::{Layout, handle_alloc_error};
 use std::ops::{Deref, DerefMut};
-use vecgraft_memory::{HUGE_PAGE_BYTES, HugePagePolicy};
 
 const MAPPED_MIN_BYTES: usize = 256 << 10;
 /// A mapping is counted and released in multiples of this, which is a multiple of any page size.
@@ -42,8 +42,14 @@ impl<Element> Default for Buffer<Element> {
 }
 
 impl<Element: Pod> Buffer<Element> {
+    pub fn from_zeros(length: usize) -> Self {
+        let mut buffer = Self::default();
+        buffer.grow_to(length);
+        buffer
+    }
+
     #[inline]
-    pub(crate) fn push_element(&mut self, element: Element) {
+    pub fn push_element(&mut self, element: Element) {
         let index = self.length;
         self.grow_to(index + 1);
         self[index] = element;
