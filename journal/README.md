@@ -38,6 +38,7 @@ product as it is.
 - [A donor whose memory is damaged](damaged-donors.md)
 - [A swarm of any size](swarm-of-any-size.md)
 - [Compressing the first stage](wire-compression.md)
+- [The critical path of a sync with fields](sync-critical-path.md)
 - [Documents that any node can supply](documents-by-key-range.md)
 
 ## Writes

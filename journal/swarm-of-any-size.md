@@ -99,3 +99,9 @@ of the run, probably because `INFO` waits for the first checkpoint.
 **On one machine,** with 100 `remote` replicas in namespaces, links of 30 and 40 Mbit/s and a load average of 170 to 800, no run had an
 election or a failed write. Most replicas did not serve within two to three times a lone one's time, and the write p99 rose to 0.4 to 1 s.
 They ran at niceness 10 beside other jobs, and shared a disk with the voters, so these runs do not show the cause.
+
+## After the cheaper redo
+
+The redo no longer writes absent vectors, documents are [compressed](wire-compression.md), and relays have niceness +5. On one machine, 100 replicas
+share 32 cores with the voters, so it still cannot tell whether the slowest of 100 replicas with a core each now serves within 1.5 times a lone
+one's time, nor which phase makes the difference. That needs 100 machines once more.
