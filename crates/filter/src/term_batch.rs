@@ -84,13 +84,15 @@ fn get_word_offsets(length: usize) -> [usize; 3] {
 fn encode_short_term(term: &[u8]) -> u128 {
     let words = match term.len() {
         length @ 1..4 => [0, length / 2, length - 1].map(|offset| term[offset].into()),
-        length => get_word_offsets(length).map(|offset| {
-            u32::from_le_bytes(
-                *term[offset..]
-                    .first_chunk()
-                    .expect("the word must be in the term"),
-            )
-        }),
+        length => {
+            let read_word = |offset: usize| {
+                let word = term[offset..].first_chunk();
+                u32::from_le_bytes(*word.expect("the word must be in the term"))
+            };
+            // `array::map` is not inlined here.
+            let [first, middle, last] = get_word_offsets(length);
+            [read_word(first), read_word(middle), read_word(last)]
+        }
     };
     let bytes = (words.into_iter()).fold(0, |key, word| key << u32::BITS | u128::from(word));
     bytes << u32::BITS | (term.len() as u128) << NUMBER_BITS
