@@ -51,7 +51,9 @@ pub trait DocumentFields {
     /// Sets each of `values` to the `get_value` of one of `fields`. That of a VECTOR field is unspecified.
     fn read_values<'a>(&'a self, fields: &[FieldDefinition], values: &mut [Option<&'a [u8]>]) {
         for (field, value) in fields.iter().zip(values) {
-            *value = self.get_value(&field.identifier);
+            if !matches!(field.kind, FieldKind::Vector(_)) {
+                *value = self.get_value(&field.identifier);
+            }
         }
     }
 

@@ -169,9 +169,9 @@ impl Fetch {
         let received_bytes: u64 = bytes_by_source.iter().map(|(_, count)| count).sum();
         tracing::info!(
             total_bytes = self.member.manifest.get_total_bytes(),
-            wire_bytes = self.member.wire_bytes.load(Relaxed),
             elapsed_ms = self.member.start_time.elapsed().as_millis() as u64,
             received_bytes,
+            wire_bytes = self.member.wire_bytes.load(Relaxed),
             ?bytes_by_source,
             "received {}",
             describe_content(&self.member.manifest)

@@ -118,7 +118,10 @@ async fn keep_loaded_chunks_when_the_only_donor_is_replaced() {
         let new_donor = cluster.network.start_node(Some(store)).await;
         cluster.assert_exact_copy(run.await.unwrap().unwrap());
         assert_eq!(new_donor.get_join_count(), 0);
-        assert!(kept_bytes > 0 && new_donor.get_sent_bytes() < cluster.total_bytes - kept_bytes);
+        let (sent_bytes, missing_bytes) =
+            (new_donor.get_sent_bytes(), cluster.total_bytes - kept_bytes);
+        println!("{sent_bytes} {missing_bytes} {kept_bytes}");
+        assert!(kept_bytes > 0 && sent_bytes < missing_bytes);
     }
 }
 
