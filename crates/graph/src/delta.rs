@@ -147,7 +147,7 @@ fn take_varint(bytes: &mut &[u8]) -> Option<u32> {
     (value, *bytes) = match **bytes {
         [low, high, ..] if low & high < 0x80 => {
             let has_high = u32::from(low >> 7);
-            let value = u32::from(low & 0x7f) | (u32::from(high) << 7) * has_high;
+            let value = u32::from(low & 0x7f) | ((u32::from(high) << 7) * has_high);
             (value, &bytes[1 + has_high as usize..])
         }
         _ => postcard::take_from_bytes(bytes).ok()?,
