@@ -4,6 +4,10 @@
 //! Invariant: the queue owns each buffer from its submission until the kernel has reported all of its
 //! reads, or has destroyed the context.
 #![allow(unsafe_code)]
+#![allow(
+    clippy::disallowed_methods,
+    reason = "these system calls change no thread"
+)]
 
 use crate::AlignedBuffer;
 use rustix::event::{EventfdFlags, eventfd};
