@@ -112,6 +112,7 @@ product as it is.
 - [One connection state machine](connection-state-machine.md)
 - [Overload: refuse on a growing backlog, and classify reads by CPU time](overload.md)
 - [Forwarding and the router](forwarding.md)
+- [Every KNN search runs on its event loop, in slices](searches-on-event-loops.md)
 
 ## Testing and measuring
 

@@ -83,3 +83,14 @@ a third to two thirds of the decisions found no peer cheap enough. A read replic
 
 **Question.** 32 cores answer about 30,000 marketplace searches/s, so one machine cannot show whether routers that know nothing of one another fill 32 unequal
 replicas to 0.9 of the sum of their rates, and reach 200,000 searches/s. That takes about 230 cores of replicas, and 100 for routers and clients.
+
+**Answer.** They do: 274,000 to 286,000 searches/s, 0.99 to 1.04 of the direct rates; [Relief](../docs/relief.md#separate-machines) has the method. With 96 connections to each
+router instead of 768, the replicas were 20 to 80% busy and answered 170,000: a connection has one batch in flight, and the round trips took several milliseconds.
+
+## Waiting inside a router
+
+A timer around a whole batch would fail a finished search because a later one of its batch is slow. So the node that runs a batch enforces each `TIMEOUT`, less the time of
+earlier attempts, and the router enforces it only while no node runs the batch.
+
+A router gave up after 3 s also when its only node was merely silent, such as while it copied 60 MB on a starved machine. That node's own clients would have waited. Now a node whose
+polls only time out keeps reads waiting for 30 s. A refused connection still means that the process has ended.

@@ -1,7 +1,7 @@
 # Overload: refuse on a growing backlog, and classify reads by CPU time
 
 All timings are from four cores of a shared AMD EPYC virtual machine with a load average of 50 to 580. Other processes ran on those cores, so only
-large ratios mean anything. [Overload](../docs/overload.md) has the rules and the final figures.
+large ratios mean anything. [Overload](../docs/overload.md) has the rules. [A later entry](searches-on-event-loops.md) moves filtered searches off the pool, and handles clients that reconnect.
 
 ## Problem
 
