@@ -446,3 +446,64 @@ fn bound_the_layout_of_a_wide_hash_under_random_updates() {
         Reply::Array(expected.collect())
     );
 }
+
+#[test]
+fn index_the_vectors_in_the_payload_of_a_nearly_full_store() {
+    const DOCUMENT_COUNT: usize = 20_000;
+    let mut primary = Primary::new(1);
+    let vector = encode_vector(&[1.0; 768]);
+    primary.write_all((0..DOCUMENT_COUNT).flat_map(|number| {
+        [
+            set_product(number, 1, 1000),
+            set_field(&format!("p:{number}"), "v", &vector),
+        ]
+    }));
+    let loaded_bytes = primary.store.get_used_bytes();
+    primary.store.options.memory_limit_bytes = loaded_bytes * 11 / 10;
+    let mut kind = create_vector_kind(ElementType::Float32, 768, Metric::L2);
+    if let FieldKind::Vector(options) = &mut kind {
+        options.algorithm = VectorAlgorithm::Flat;
+    }
+    let first_index = primary.log.len();
+    primary.write_one(WriteCommand::CreateIndex(
+        create_definition("i", "p:", vec![("v", kind)]).into(),
+    ));
+    primary.finish_background_work();
+    let info = get_index_info(&primary.store, "i");
+    assert_eq!(
+        (info.backfill_progress, info.document_count),
+        (None, DOCUMENT_COUNT as u64)
+    );
+    assert!(primary.store.get_memory_bytes() < loaded_bytes * 21 / 20);
+    let logged_bytes: usize = primary.log[first_index..]
+        .iter()
+        .map(|entry| entry.1.len())
+        .sum();
+    assert!(
+        (logged_bytes as u64) < loaded_bytes * 11 / 10,
+        "{logged_bytes}"
+    );
+}
+
+#[test]
+fn give_the_memory_of_scattered_deletes_to_payload_of_another_size_at_the_limit() {
+    const DOCUMENT_COUNT: usize = 50_000;
+    let mut primary = Primary::new(1);
+    primary.write_all((0..DOCUMENT_COUNT).map(|number| set_product(number, 1, 4000)));
+    primary.store.options.memory_limit_bytes = primary.store.get_used_bytes();
+    let numbers = (0..DOCUMENT_COUNT).step_by(4);
+    primary.write_all(
+        numbers
+            .clone()
+            .map(|number| delete_key(&format!("p:{number}"))),
+    );
+    for numbers in Vec::from_iter(numbers).chunks(200) {
+        primary.finish_background_work();
+        let replies = primary.write_all(numbers.iter().map(|&number| set_product(number, 1, 3500)));
+        assert!(
+            replies.iter().all(|reply| *reply == Reply::Integer(2)),
+            "{replies:?}"
+        );
+    }
+    check_derived_state(&primary.store);
+}
