@@ -97,7 +97,9 @@ impl SlotClearer {
             }
             None => {
                 let used_count = state.keyspace.count_references(table.id);
-                match state.catalog.payload_table_ids.contains(&table.id) {
+                let catalog = &state.catalog;
+                // A backfill frees payload slots in order, and needs their memory for its vectors.
+                match catalog.payload_table_ids.contains(&table.id) && !catalog.has_backfills() {
                     true => (used_count, used_count / USED_SLOTS_PER_FREE_SLOT),
                     false => (used_count, used_count / DROPPED_SLOTS_PER_FREE_SLOT),
                 }

@@ -175,23 +175,17 @@ pub(crate) fn is_sparse(
     if !wastes_space(free_count) || free_count < used_count / LIMITED_SLOTS_PER_FREE_SLOT {
         return false;
     }
-    let (memory, catalog) = (get_memory(), &state.catalog);
+    let memory = get_memory();
     let uncleared_count = free_count.saturating_sub(table.vectors.get_released_slot_count());
     let exceeds_share =
         |divisor| wastes_space(uncleared_count) && uncleared_count >= used_count / divisor;
-    // A backfill takes fields out of the slots in order, so the rest would move for nothing.
-    let has_backfill = || {
-        catalog
-            .indexes
-            .iter()
-            .any(|index| catalog.needs_backfill(index))
-    };
     used_count == 0
         || (!memory.is_growth_paused()
             && match memory.is_exhausted() && table.vectors.is_resident() {
                 true => exceeds_share(LIMITED_SLOTS_PER_FREE_SLOT),
                 false => {
-                    !has_backfill()
+                    // A backfill takes fields out of the slots, so they would move for nothing.
+                    !state.catalog.has_backfills()
                         && (exceeds_share(USED_SLOTS_PER_FREE_SLOT)
                             || free_count / FREE_SLOTS_PER_USED_SLOT >= used_count)
                 }

@@ -149,6 +149,10 @@ impl Catalog {
             .any(|index| (index.definition.fields.iter()).any(|field| field.identifier == name))
     }
 
+    pub fn has_backfills(&self) -> bool {
+        self.indexes.iter().any(|index| self.needs_backfill(index))
+    }
+
     /// Returns false if no document has payload, or a vector of a dropped index.
     pub fn has_unindexed_tables(&self) -> bool {
         self.tables.iter().any(|table| !table.is_indexed)

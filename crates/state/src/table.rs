@@ -164,18 +164,18 @@ impl Table {
         fixed_bytes + label_bytes + graph_bytes + self.vectors.get_memory_bytes()
     }
 
-    /// Returns the slots that inserts can reuse.
+    /// Returns the slots that the inserts of its graph can reuse.
     pub fn count_free_slots(&self) -> u32 {
         (self.graph.load().as_ref()).map_or(0, |graph| graph.get_counts().get_free_count())
     }
 
-    /// Returns the part of [`Self::get_memory_bytes`] that belongs to free slots.
-    pub(crate) fn get_reusable_bytes(&self) -> u64 {
+    /// Returns the part of [`Self::get_memory_bytes`] that belongs to `free_count` free slots.
+    pub(crate) fn get_reusable_bytes(&self, free_count: u32) -> u64 {
         let vectors = &self.vectors;
         let released_bytes = u64::from(vectors.is_resident()) * vectors.get_released_bytes();
         let slot_bytes =
             (self.get_memory_bytes() + released_bytes) / u64::from(self.get_slot_count().max(1));
-        (u64::from(self.count_free_slots()) * slot_bytes).saturating_sub(released_bytes)
+        (u64::from(free_count) * slot_bytes).saturating_sub(released_bytes)
     }
 
     /// Zeroes the vectors of free slots, and returns their space.

@@ -26,8 +26,8 @@ impl Store {
     pub fn get_reusable_file_bytes(&self) -> u64 {
         let state = self.state.read();
         let count_bytes = |table: &Arc<Table>| {
-            let slot_count = table
-                .count_free_slots()
+            let slot_count = state
+                .count_free_slots(table)
                 .saturating_sub(table.vectors.get_released_slot_count());
             u64::from(slot_count) * table.vectors.get_vector_bytes() as u64
         };
@@ -51,12 +51,24 @@ impl Store {
     }
 }
 
+impl State {
+    /// Those of a table without a graph take payload, or are returned by the sweep.
+    fn count_free_slots(&self, table: &Table) -> u32 {
+        match table.graph.load().is_some() {
+            true => table.count_free_slots(),
+            false => {
+                (table.get_slot_count()).saturating_sub(self.keyspace.count_references(table.id))
+            }
+        }
+    }
+}
+
 pub fn count_table_bytes(store: &Store, state: &State) -> u64 {
     let max_bytes = store.options.memory_limit_bytes / UNCOUNTED_DIVISOR + MIN_UNCOUNTED_BYTES;
     let reusable_bytes: u64 = state
         .tables
         .iter()
-        .map(|table| table.get_reusable_bytes())
+        .map(|table| table.get_reusable_bytes(state.count_free_slots(table)))
         .sum();
     (state.get_table_bytes()).saturating_sub(reusable_bytes.min(max_bytes))
 }
