@@ -61,10 +61,40 @@ before it loads the first. Backfills and evacuations go in the order of the slot
 Documents of formats 1 to 3 are valid as they are, and any write packs them. Leaving it at that would have kept a cold catalog in the first
 stage for good, so a flag in the converted catalog starts one pass of the sweep.
 
+## Results
+
+Commits a656ba2 and 7e0b02a, three alternating runs on an idle EPYC: a lone primary on 16 cores with 300,000 marketplace documents of 32
+dimensions and 1 KB of payload, and `bench write` for 5 s.
+
+| | Before | Payload slots |
+|---|---|---|
+| Server CPU for each of 50,000 field updates/s, µs | 73.7 to 75.3 | 74.3 to 74.8 |
+| Field updates/s in a closed loop | 209,000 to 238,000 | 210,000 to 222,000 |
+| Server CPU for each of 15,000 churn writes/s, µs | 644 to 652 | 625 to 637 |
+| Log bytes for each field update; for each churn write (one run, 60,000 documents, another machine) | 58; 1,632 | 56; 1,669 |
+
+The first stage of 150,000 marketplace documents of 768 dimensions had 311 bytes for each, compressed for a link of 1 Gbit/s. At 3M and
+10 Gbit/s, where the saturated donor did not compress, it had 395, of which 35 were the layout and the fingerprint of the payload. Most of a
+layout is equal in all documents, so the packing of a key range now sends only the slot of a repeated one, and no length that the receiver
+can derive. By arithmetic that saves 17 bytes.
+
+Server CPU in µs for each command, in one run on an overloaded machine, where only large ratios mean anything:
+
+| Command | Before | Payload slots |
+|---|---|---|
+| `HSET` of a new hash with 0.2 to 3 KB; with 40 small fields | 31; 49 | 48; 59 |
+| `HGETALL` of those | 6.3; 21 | 7.8; 25 |
+| `HGET` of one of the 40 | 6.7 | 9.5 |
+| `HINCRBY` beside a value of 20 MB | 117,000 | 2,800 |
+
 ## What failed
 
 - Creating a table held the publish lock for the whole record, because labels were set through the old list of tables. With payload any
   large transaction can create one, so the slices now get the new list.
 - A record with inserts into a table without a graph began a run of its own. That was harmless for dropped tables, and would have made
   every record of the marketplace one.
+- The reader took names and lengths from the runs byte by byte, so `HGET` of a hash with 50,000 fields took five times as long as before. It now
+  parses the fields inside a run in place.
+- A table counted its free slots through its graph, so deleted payload stayed in `used_memory`. A backfill that took the vectors out of the
+  payload of a nearly full store reached the limit, retired the table, and logged 1.6 times the data.
 - `HSET` counted its new fields after it had brought the document up to the catalog, which can load the payload. The reference model found it.
