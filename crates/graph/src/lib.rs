@@ -43,8 +43,8 @@ pub use plan::{
 };
 pub use rows::SlotState;
 pub use search::{
-    ESCALATION_FACTOR, EXPANSION_BYTE_COUNT, FilterSize, FilteredPlan, MatchSource, Neighbor,
-    NodeFilter, Ranking, SearchCosts, SearchMethod, SearchQuery, SearchScratch, SearchWork,
+    ESCALATION_FACTOR, EXPANSION_BYTE_COUNT, FilterSize, MatchSource, Neighbor, NodeFilter,
+    Ranking, SearchCosts, SearchMethod, SearchQuery, SearchScratch, SearchWork, TraversalLimits,
 };
 pub use snapshot::{CapturedHeader, CodeSection};
 pub use source::VectorSource;

@@ -81,20 +81,11 @@ impl Search<'_> {
             selected_count: estimate.sketch_match_count,
             check_count: matches.plan.filter.count_checks(),
         };
-        let (plan, scratch) = (
-            graph.plan_filtered_search(query, size),
-            &mut context.graph_scratch,
-        );
         let source = ClauseSource::new(matches.store, undo, clause);
         let mut filter = MatchFilter::new(&mut matches, clause, &source);
-        let found = (plan.traversal_budget)
-            .and_then(|budget| graph.search_filtered(query, &mut filter, budget, &source, scratch));
+        let scratch = &mut context.graph_scratch;
+        let found = graph.search_matches(query, &mut filter, size, &source, scratch);
         neighbors.extend_from_slice(found.unwrap_or_default());
-        if plan.uses_cells && (found.is_none() || scratch.get_result_rank() > plan.max_result_rank)
-        {
-            let found = graph.search_cells(query, &mut filter, size, &source, scratch);
-            found.unwrap_or_default().clone_into(neighbors);
-        }
         let result = filter.finish_search();
         source.check_reads()?;
         result

@@ -107,7 +107,7 @@ impl SketchColumn {
     }
 
     /// Returns a function from a page to its summary, which is 0 for a page without sketches.
-    #[inline]
+    #[inline(always)]
     pub fn create_summary_getter(&self) -> impl Fn(u32) -> u64 {
         let (capacity, get_row) = (
             self.summaries.get_capacity(),
@@ -119,18 +119,13 @@ impl SketchColumn {
         }
     }
 
-    #[inline]
-    pub fn prefetch_summary(&self, page: u32) {
-        self.summaries.prefetch_row(page as usize);
-    }
-
-    #[inline]
-    pub fn prefetch_page(&self, page: u32) {
-        self.pages.prefetch_row(page as usize);
+    #[inline(always)]
+    pub fn prefetch_pages(&self, pages: &[u32]) {
+        self.pages.prefetch_rows(pages);
     }
 
     /// The summary of `page` must not be 0.
-    #[inline]
+    #[inline(always)]
     pub fn load_page(&self, page: u32, sketches: &mut Page) {
         load_shared_bytes(
             self.pages.get_row(page as usize),

@@ -7,13 +7,13 @@ use super::Sketches;
 use super::column::{Page, SketchColumn, summarize_sketches};
 use crate::fingerprint::{NO_TERM, SEVERAL_TERMS};
 use crate::predicate::{CompiledFilter, Predicate};
-use smallvec::SmallVec;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// Pages that are evaluated together, one term after the other.
 const GROUP_PAGE_COUNT: usize = 512;
-const PREFETCH_DISTANCE: usize = 16;
+/// Pages that are requested together, one block before they are read.
+const BLOCK_PAGE_COUNT: usize = 32;
 /// With more comparisons than this, looking each sketch up in a bit set is faster.
 const MAX_COMPARISON_COUNT: usize = 16;
 const SET_WORD_COUNT: usize = (1 << u16::BITS) / u64::BITS as usize;
@@ -193,33 +193,31 @@ impl ValueSet {
         }
     }
 
+    /// Takes at most `GROUP_PAGE_COUNT` pages.
     fn select_entries(&self, pages: &[u32], masks: &mut [u64]) {
         let get_summary = self.column.create_summary_getter();
-        let mut indexes = SmallVec::<[u16; GROUP_PAGE_COUNT]>::from_elem(0, pages.len());
-        let mut index_count = 0;
-        (pages.iter()).for_each(|&page| self.column.prefetch_summary(page));
-        for (index, (&page, mask)) in pages.iter().zip(&mut *masks).enumerate() {
+        let (mut read_pages, mut indexes) = ([0; GROUP_PAGE_COUNT], [0_u16; GROUP_PAGE_COUNT]);
+        let mut read_count = 0;
+        for (&page, mask) in pages.iter().zip(&mut *masks) {
             *mask *= u64::from(get_summary(page) & self.summary != 0);
-            indexes[index_count] = index as u16;
-            index_count += usize::from(*mask != 0);
         }
-        let indexes = indexes[..index_count]
-            .iter()
-            .map(|&index| usize::from(index));
-        let (mut later_indexes, mut sketches) = (indexes.clone(), [0; PAGE_ENTRY_COUNT]);
-        let prefetch_page = |index: usize| self.column.prefetch_page(pages[index]);
-        later_indexes
-            .by_ref()
-            .take(PREFETCH_DISTANCE)
-            .for_each(prefetch_page);
-        for index in indexes {
-            later_indexes.next().map(prefetch_page);
-            self.column.load_page(pages[index], &mut sketches);
-            masks[index] &= self.find_members(&sketches);
+        for (index, (&page, &mask)) in pages.iter().zip(&*masks).enumerate() {
+            (read_pages[read_count], indexes[read_count]) = (page, index as u16);
+            read_count += usize::from(mask != 0);
+        }
+        let blocks = read_pages[..read_count].chunks(BLOCK_PAGE_COUNT);
+        let (mut later_blocks, mut sketches) = (blocks.clone(), [0; PAGE_ENTRY_COUNT]);
+        (self.column).prefetch_pages(later_blocks.next().unwrap_or_default());
+        for (block, indexes) in blocks.zip(indexes.chunks(BLOCK_PAGE_COUNT)) {
+            (self.column).prefetch_pages(later_blocks.next().unwrap_or_default());
+            for (&page, &index) in block.iter().zip(indexes) {
+                self.column.load_page(page, &mut sketches);
+                masks[usize::from(index)] &= self.find_members(&sketches);
+            }
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn find_members(&self, sketches: &Page) -> u64 {
         let mut flags = [0_u8; PAGE_ENTRY_COUNT];
         if let Some(bits) = &self.bits {
@@ -244,7 +242,7 @@ impl ValueSet {
 }
 
 /// Returns one bit for each of `flags`, which are 0 or 1.
-#[inline]
+#[inline(always)]
 fn pack_flags(flags: &[u8; PAGE_ENTRY_COUNT]) -> u64 {
     // The product has the lowest bit of each byte in its highest byte.
     let pack_bytes =

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard, RwLock};
-use vecgraft_memory::{AtomicTable, prefetch_cache_line};
+use vecgraft_memory::{AtomicTable, prefetch_cache_line, prefetch_to_second_level};
 
 /// One for each bit of a `u64`.
 pub const PAGE_ENTRY_COUNT: usize = u64::BITS as usize;
@@ -177,29 +177,41 @@ impl CellMembers {
         node_limit: u32,
         nodes: &mut Vec<u32>,
     ) {
-        const PREFETCH_DISTANCE: usize = 32;
+        /// The entries in one cache line.
+        const LINE_ENTRY_COUNT: usize = 16;
         let (get_words, start) = (self.words.create_row_getter(), nodes.len());
-        let selected_count: u32 = masks.iter().map(|mask| mask.count_ones()).sum();
-        nodes.resize(start + selected_count as usize, 0);
-        let mut node_count = start;
-        let mut later_pages = pages.iter().zip(masks);
-        let mut prefetch_next_page = || {
-            if let Some((&page, &mask)) = later_pages.next() {
-                let words = get_words(page as usize);
-                for index in [mask.trailing_zeros() % u64::BITS, (mask | 1).ilog2()] {
-                    prefetch_cache_line(words[index as usize].as_ptr().cast());
-                }
+        // Few entries of a page may be selected, so the lines are listed without a branch.
+        let (mut lines, mut line_count) = (vec![(0, 0); 4 * pages.len() + 1], 0);
+        let mut selected_count = 0;
+        for (&page, &mask) in pages.iter().zip(masks) {
+            for offset in (0..PAGE_ENTRY_COUNT).step_by(LINE_ENTRY_COUNT) {
+                let line_mask = mask & u64::from(u16::MAX) << offset;
+                lines[line_count] = (page, line_mask);
+                line_count += usize::from(line_mask != 0);
+            }
+            selected_count += mask.count_ones() as usize;
+        }
+        nodes.resize(start + selected_count, 0);
+        let (nodes_slice, mut node_count) = (&mut nodes[..], start);
+        let prefetch_lines = |lines: &[(u32, u64)]| {
+            for &(page, mask) in lines {
+                let word =
+                    &get_words(page as usize)[mask.trailing_zeros() as usize % PAGE_ENTRY_COUNT];
+                prefetch_to_second_level(word.as_ptr().cast());
             }
         };
-        (0..PREFETCH_DISTANCE).for_each(|_| prefetch_next_page());
-        for (&page, &(mut mask)) in pages.iter().zip(masks) {
-            prefetch_next_page();
-            let words = get_words(page as usize);
-            while mask != 0 {
-                let word = words[mask.trailing_zeros() as usize].load(Relaxed);
-                nodes[node_count] = word.wrapping_sub(1);
-                node_count += usize::from(word.wrapping_sub(1) < node_limit);
-                mask &= mask - 1;
+        let mut later_blocks = lines[..line_count].chunks(PAGE_ENTRY_COUNT);
+        prefetch_lines(later_blocks.next().unwrap_or_default());
+        for block in lines[..line_count].chunks(PAGE_ENTRY_COUNT) {
+            prefetch_lines(later_blocks.next().unwrap_or_default());
+            for &(page, mut mask) in block {
+                let words = get_words(page as usize);
+                while mask != 0 {
+                    let word = words[mask.trailing_zeros() as usize].load(Relaxed);
+                    nodes_slice[node_count] = word.wrapping_sub(1);
+                    node_count += usize::from(word.wrapping_sub(1) < node_limit);
+                    mask &= mask - 1;
+                }
             }
         }
         nodes.truncate(node_count);

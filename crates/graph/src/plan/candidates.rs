@@ -9,11 +9,12 @@ use crate::config::Config;
 use crate::search::RowReader;
 use crate::search::beam::BeamLimits;
 use crate::search::probe::ExactProbe;
-use crate::search::traversal::Traversal;
+use crate::search::traversal::{Routing, Traversal};
 use vecgraft_distance::CodeQuery;
+use vecgraft_model::NodeId;
 
-/// The distance computations allowed, per beam entry, for finding live nodes among dead ones.
-const LIVE_SEARCH_BUDGET: usize = 256;
+/// The expansions allowed, per beam entry, for finding live nodes among dead ones.
+const LIVE_SEARCH_BUDGET: usize = 16;
 /// Codes are not used if one in this many of a beam's nodes is below their noise floor.
 const UNRESOLVED_DIVISOR: usize = 4;
 
@@ -110,7 +111,6 @@ impl CandidateFinder {
             code,
             exact,
             traversal,
-            filtered,
             ..
         } = &mut self.search;
         let hub_search = &mut self.hub_search;
@@ -180,20 +180,15 @@ impl CandidateFinder {
                 .map(|&node| Endpoint::from_stored(node)),
         );
         if output.len() - start < config.row_width && !traversal.beam.is_complete() {
-            filtered.traverse_links(
-                &mut exact_probe,
-                rows,
-                entry_points,
-                config.row_width,
-                &mut |node| batch.is_linkable(node),
-                LIVE_SEARCH_BUDGET * limits.width,
-            );
-            output.extend(
-                filtered
-                    .candidates
-                    .iter()
-                    .map(|candidate| Endpoint::from_stored(candidate.get_node())),
-            );
+            traversal.start_run(BeamLimits {
+                max_expansion_count: LIVE_SEARCH_BUDGET * limits.width,
+                ..BeamLimits::from_width(config.row_width)
+            });
+            traversal.add_seeds(&mut exact_probe, entry_points);
+            let filter = &mut |node: NodeId| rows.is_live(node.0) && batch.is_linkable(node.0);
+            traversal.expand_nodes(&mut exact_probe, rows, filter, Routing::AllNodes);
+            let candidates = traversal.beam.get_candidates().iter();
+            output.extend(candidates.map(|candidate| Endpoint::from_stored(candidate.get_node())));
         }
         extent
     }

@@ -80,8 +80,12 @@ impl Beam {
 
     /// Returns the nearest `width` candidates and all within the radius, nearest first.
     pub fn get_candidates(&self) -> &[Candidate] {
-        let count = (self.candidates).partition_point(|other| other.get_distance() < self.radius);
+        let count = self.count_nearer(self.radius);
         &self.candidates[..count.max(self.limits.width).min(self.candidates.len())]
+    }
+
+    pub fn count_nearer(&self, bound: f32) -> usize {
+        (self.candidates).partition_point(|other| other.get_distance() < bound)
     }
 
     /// Returns whether it has fewer than `width` candidates, so that it has rejected none.

@@ -27,7 +27,7 @@ const HARD_SLACK_FRACTION: f32 = 0.92;
 
 /// Returns `base` to the power of `numerator` / 64, for a `numerator` below 64. Unlike `powf`, square
 /// roots give the same bits on every platform.
-fn compute_power(base: f32, numerator: u32) -> f32 {
+pub(super) fn compute_power(base: f32, numerator: u32) -> f32 {
     let roots = std::iter::successors(Some(base.sqrt()), |root| Some(root.sqrt()));
     let factors = roots.zip((0..6).rev());
     (factors.filter_map(|(root, bit)| (numerator >> bit & 1 == 1).then_some(root))).product()
@@ -96,6 +96,11 @@ impl SearchQuery<'_> {
             0 => self.get_budget().saturating_mul(ESCALATION_FACTOR as usize),
             budget => self.get_budget().max(budget as usize),
         }
+    }
+
+    /// Returns the distances that an escalation typically computes.
+    pub(super) fn estimate_escalation_cost(&self) -> usize {
+        (self.get_default_budget()).saturating_mul(NODES_PER_EXPANSION)
     }
 
     /// Returns the most full vectors that the escalation reads. They may cost a multiple of its

@@ -22,7 +22,7 @@ pub(crate) mod traversal;
 mod work;
 
 pub use budget::{ESCALATION_FACTOR, EXPANSION_BYTE_COUNT};
-pub use filtered::{FilterSize, FilteredPlan, MatchSource};
+pub use filtered::{FilterSize, MatchSource, TraversalLimits};
 pub use ranking::Ranking;
 pub(crate) use row_reader::RowReader;
 pub use work::{SearchMethod, SearchWork};
@@ -31,20 +31,18 @@ use crate::graph::View;
 use crate::norm_bands::{NormBands, compute_norm};
 use crate::{Graph, PinnedGraph, VectorSource};
 use coarse::CoarseSearch;
-use filtered::{CellScan, FilteredTraversal};
+use filtered::CellScan;
 use probe::{CodeScratch, ExactProbe, ExactScratch};
 use refining_probe::RefiningBuffers;
 use scan::Scan;
 use std::mem::{replace, take};
 use std::sync::Arc;
 use task::{MergeBuffers, SearchTask};
-use traversal::{Routing, Traversal};
+use traversal::Traversal;
 use vecgraft_distance::{EncodeScratch, Measure};
 use vecgraft_model::NodeId;
 
-/// How far the whole `slack` can widen a filtered traversal, as a multiple of `effort`.
-const MAX_SLACK_WIDENING: usize = 16;
-/// Beyond that width it continues within this fraction of the slack, as a coarse traversal always does.
+/// A coarse traversal continues within this fraction of the slack.
 const REQUIRED_SLACK_FRACTION: f32 = 0.7;
 /// Results are stable once a traversal has expanded this many times the nodes that it needed for them.
 const CONVERGENCE_FACTOR: usize = 8;
@@ -55,9 +53,10 @@ const MARGIN_PER_SLACK: f32 = 2.0;
 const MARGIN_PER_LOG_WIDTH: f32 = 0.4;
 /// A scan uses this margin, at which re-ranking loses fewer than 1 in 10,000 results.
 const MAX_MARGIN: f32 = 4.0;
-/// The candidates that the first pass of a scan keeps.
-const SCAN_WIDTH_PER_RESULT: usize = 4;
-const MIN_SCAN_WIDTH: usize = 256;
+/// The candidates that a cell search or the first pass of a scan keeps. With 4 for each result, the ranking
+/// refutes two thirds of the scans for 100 results that are far from the query.
+const SCAN_WIDTH_PER_RESULT: usize = 12;
+const MIN_SCAN_WIDTH: usize = 160;
 /// `scan_all_nodes` ends once this many full vectors in a row have not improved its results, as happens
 /// among equal vectors.
 const STABLE_VECTOR_COUNT: usize = 1 << 16;
@@ -140,7 +139,6 @@ pub struct SearchScratch {
     pub(crate) code: CodeScratch,
     pub(crate) exact: ExactScratch,
     pub(crate) traversal: Traversal,
-    pub(crate) filtered: FilteredTraversal,
     coarse: CoarseSearch,
     refining_buffers: RefiningBuffers,
     merge_buffers: MergeBuffers,
@@ -157,9 +155,8 @@ impl SearchScratch {
     /// Returns the work of all searches since the last call.
     pub fn take_work(&mut self) -> SearchWork {
         let mut work = take(&mut self.work);
-        work.expansion_count += take(&mut self.traversal.expansion_count)
-            + take(&mut self.coarse.expansion_count)
-            + take(&mut self.filtered.expansion_count);
+        work.expansion_count +=
+            take(&mut self.traversal.expansion_count) + take(&mut self.coarse.expansion_count);
         work.code_count += self.code.read_count.take();
         work.vector_count += take(&mut self.exact.listed_count);
         work
@@ -353,9 +350,8 @@ impl Graph {
             view,
             bands: bands.map_or(&[], |bands| &bands.bands[..]),
             query,
-            seeds: &[],
             filter: None,
-            routing: Routing::AllNodes,
+            limits: usize::MAX.into(),
             query_norm: bands.map_or(0.0, |_| compute_norm(self.config.format, query.vector)),
         }
     }

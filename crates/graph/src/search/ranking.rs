@@ -154,9 +154,20 @@ impl Ranking {
         query: SearchQuery<'_>,
         probe: &CodeProbe<'_>,
     ) -> bool {
-        let (margin, max_count) = (query.get_ranking_margin(), query.get_vector_budget());
-        let is_tail_excluded =
-            self.select_candidates(candidates, query.result_count, margin, probe);
+        let limits = (query.get_ranking_margin(), query.get_vector_budget());
+        self.select_within_limits(candidates, is_complete, query.result_count, limits, probe)
+    }
+
+    /// Like `select_traversed`, with the given margin and at most `max_count` selected nodes.
+    pub(super) fn select_within_limits(
+        &mut self,
+        candidates: &[Candidate],
+        is_complete: bool,
+        result_count: usize,
+        (margin, max_count): (f32, usize),
+        probe: &CodeProbe<'_>,
+    ) -> bool {
+        let is_tail_excluded = self.select_candidates(candidates, result_count, margin, probe);
         self.has_unlisted_nodes = !is_complete;
         let is_over_budget = self.nodes.len() > max_count;
         if is_over_budget {

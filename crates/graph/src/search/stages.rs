@@ -16,12 +16,9 @@ use super::range::list_range_candidates;
 use super::refining_probe::RefiningProbe;
 use super::task::{Results, SearchTask};
 use super::traversal::{Ending, Routing, Traversal};
-use super::{
-    CONVERGENCE_FACTOR, Neighbor, NodeFilter, Ranking, SearchMethod, SearchQuery, SearchScratch,
-};
+use super::{CONVERGENCE_FACTOR, Neighbor, Ranking, SearchMethod, SearchQuery, SearchScratch};
 use crate::norm_bands::BAND_SAMPLE_COUNT;
 use crate::{Graph, VectorSource};
-use std::cell::RefCell;
 
 /// A traversal that has used up its first budget is near convergence if it has covered this fraction
 /// of the slack. An escalation continues within it.
@@ -34,14 +31,6 @@ const ESCALATION_WIDTH_FACTOR: usize = 4;
 const HARD_WIDTH_FACTOR: usize = 6;
 /// `try_short_search` ends after this multiple of the default budget.
 const SHORT_BUDGET_FACTOR: usize = 3;
-
-/// Where a search starts, and which nodes it accepts.
-pub(crate) struct Scope<'a> {
-    /// If there are none, it starts from the entry points.
-    pub seeds: &'a [u32],
-    pub filter: &'a mut dyn NodeFilter,
-    pub routing: Routing,
-}
 
 impl Graph {
     /// Returns up to `result_count` distinct live nodes, nearest first, already re-ranked with exact
@@ -83,31 +72,6 @@ impl Graph {
         self.prepare_query(&view, query.vector, self.config.metric, scratch);
         let ending = scratch.select_by_codes(&self.create_task(&view, None, query))?;
         (ending == Ending::Converged).then_some(&mut scratch.ranking)
-    }
-
-    /// Like `search` within `scope`, but it never scans. It leaves the results in the ranking. The graph
-    /// must have links, and `result_count` must be positive.
-    #[expect(dead_code)]
-    pub(crate) fn search_from(
-        &self,
-        query: SearchQuery<'_>,
-        scope: Scope<'_>,
-        vectors: &dyn VectorSource,
-        scratch: &mut SearchScratch,
-    ) -> Ending {
-        let (view, filter) = (self.read_view(query.pinned), RefCell::new(scope.filter));
-        let bands = self.load_search_bands(&view, query, vectors);
-        let task = &SearchTask {
-            seeds: scope.seeds,
-            filter: Some(&|nodes| filter.borrow_mut().retain_nodes(nodes)),
-            routing: scope.routing,
-            ..self.create_task(&view, bands.as_deref(), query)
-        };
-        self.prepare_query(&view, query.vector, self.config.metric, scratch);
-        match scratch.run_first_stage(task, vectors) {
-            Ok(()) => Ending::Converged,
-            Err(ending) => scratch.run_escalation(task, ending, vectors),
-        }
     }
 
     /// Returns whether the ranking has the results.
@@ -166,12 +130,13 @@ impl SearchScratch {
     }
 
     /// Leaves the results in the ranking. If they need the escalation, it returns how the traversal ended.
-    fn run_first_stage(
+    pub(super) fn run_first_stage(
         &mut self,
         task: &SearchTask<'_>,
         vectors: &dyn VectorSource,
     ) -> Result<(), Ending> {
         let (ending, is_confirmed) = match self.select_by_codes(task) {
+            Some(Ending::Abandoned) => return Err(Ending::Abandoned),
             Some(ending) => (ending, self.rank_selected(task, vectors)),
             None => {
                 self.is_exact = true;
@@ -181,7 +146,10 @@ impl SearchScratch {
                     vectors,
                     scratch: &mut self.exact,
                 };
-                task.traverse_from_seeds(&mut self.traversal, &mut self.coarse, probe);
+                let ending = task.traverse_from_seeds(&mut self.traversal, &mut self.coarse, probe);
+                if ending == Ending::Abandoned {
+                    return Err(ending);
+                }
                 let candidates = self.traversal.beam.get_candidates();
                 (self.ranking).take_candidates(candidates, task.query.result_count, probe);
                 (task.judge_convergence(&self.traversal), true)
@@ -200,7 +168,7 @@ impl SearchScratch {
         let (traversal, ranking) = (&mut self.traversal, &mut self.ranking);
         self.work.record_method(SearchMethod::CodeTraversal);
         let mut ending = task.traverse_from_seeds(traversal, &mut self.coarse, probe);
-        loop {
+        while ending != Ending::Abandoned {
             let beam = &mut traversal.beam;
             let candidates = beam.get_candidates();
             let width = (2 * candidates.len()).min(beam.limits.max_width);
@@ -218,14 +186,11 @@ impl SearchScratch {
             beam.limits.width = width;
             ending = task.expand_nodes(traversal, probe);
         }
+        Some(ending)
     }
 
     /// Measures the selected candidates. Returns whether the codes have ranked the nodes well enough.
-    pub(super) fn rank_selected(
-        &mut self,
-        task: &SearchTask<'_>,
-        vectors: &dyn VectorSource,
-    ) -> bool {
+    fn rank_selected(&mut self, task: &SearchTask<'_>, vectors: &dyn VectorSource) -> bool {
         let probe = &mut ExactProbe {
             rows: task.rows,
             vectors,
@@ -271,7 +236,7 @@ impl SearchScratch {
         let (rows, ranking) = (task.rows, &mut self.ranking);
         let mut seeds = ranking.nodes.clone();
         seeds.extend(
-            [task.seeds, &task.view.entry_points, &self.coarse.nodes]
+            [&task.view.entry_points[..], &self.coarse.nodes]
                 .into_iter()
                 .flatten(),
         );
@@ -295,6 +260,7 @@ impl SearchScratch {
             let traversal = &mut self.traversal;
             let mut limits = BeamLimits {
                 width: (task.query.get_beam_width()).saturating_mul(ESCALATION_WIDTH_FACTOR),
+                slack: task.get_slack(traversal),
                 least_distance: traversal.beam.limits.least_distance,
                 ..task.create_limits()
             };
@@ -337,7 +303,7 @@ impl SearchTask<'_> {
         let beam = &traversal.beam;
         let (distance, slack) = (
             beam.get_result_distance(),
-            MIN_COVERED_SLACK_FRACTION * self.query.slack,
+            MIN_COVERED_SLACK_FRACTION * self.get_slack(traversal),
         );
         let is_covered = beam.radius.next_up()
             >= distance + slack * (distance - beam.limits.least_distance).max(0.0);
@@ -351,8 +317,13 @@ impl SearchTask<'_> {
         }
     }
 
+    /// Returns the slack of the query, or with a filter the one to which `traversal` has adapted it.
+    fn get_slack(&self, traversal: &Traversal) -> f32 {
+        (self.filter).map_or(self.query.slack, |_| traversal.beam.limits.slack)
+    }
+
     fn expand_nodes(&self, traversal: &mut Traversal, probe: &mut impl Probe) -> Ending {
-        traversal.expand_nodes(probe, self.rows, &mut { *self }, self.routing)
+        traversal.expand_nodes(probe, self.rows, &mut { *self }, Routing::AllNodes)
     }
 
     fn create_limits(&self) -> BeamLimits {
@@ -381,13 +352,7 @@ impl SearchTask<'_> {
     ) -> Ending {
         let width = self.query.get_beam_width();
         self.start_run(traversal, self.create_limits());
-        traversal.add_seeds(
-            probe,
-            match self.seeds {
-                [] => self.view.get_sampled_points(),
-                seeds => seeds,
-            },
-        );
+        traversal.add_seeds(probe, self.view.get_sampled_points());
         if let Some(seed) = traversal.frontier.find_nearest(f32::INFINITY) {
             traversal.beam.limits.least_distance =
                 probe.find_least_distance(seed.get_node(), &self.view.entry_points);
@@ -399,8 +364,11 @@ impl SearchTask<'_> {
             // Both traversals draw on one budget, but neither can starve the other.
             let expanded_count = traversal.expanded_nodes.len();
             coarse.budget = budget.saturating_sub(expanded_count).max(min_budget);
+            // The matches of a distant cluster alone would look like a group.
+            let routed = self.filter.map(|_| traversal.list_routed_candidates());
             let beam = &mut traversal.beam;
-            let (candidates, least_distance) = (beam.get_candidates(), beam.limits.least_distance);
+            let candidates = routed.as_deref().unwrap_or(beam.get_candidates());
+            let least_distance = beam.limits.least_distance;
             if let Some(least_distance) =
                 coarse.find_nodes(probe, self, candidates, least_distance, is_paused)
             {
@@ -410,7 +378,13 @@ impl SearchTask<'_> {
                 break;
             }
             budget = expanded_count.saturating_add(coarse.budget.max(min_budget));
-            ending = self.expand_within_budget(traversal, probe, budget);
+            ending = match self.filter {
+                Some(_) => self.expand_to_matches(traversal, probe, budget),
+                None => self.expand_within_budget(traversal, probe, budget),
+            };
+            if ending == Ending::Abandoned {
+                break;
+            }
         }
         ending
     }
@@ -443,13 +417,17 @@ impl SearchTask<'_> {
         seeds: &[u32],
     ) -> Ending {
         let first_result_expansion = traversal.last_result_expansion;
+        let min_slack = MIN_COVERED_SLACK_FRACTION * limits.slack;
         self.start_run(traversal, limits);
         traversal.add_seeds(probe, seeds);
         while self.expand_nodes(traversal, probe) == Ending::Exhausted {
             let expanded_count = traversal.expanded_nodes.len();
             let stable_count =
                 CONVERGENCE_FACTOR * traversal.last_result_expansion.max(first_result_expansion);
-            let free_count = traversal.rejected_count.min(self.estimate_scan_cost());
+            let free_count = traversal
+                .rejected_candidates
+                .len()
+                .min(self.estimate_scan_cost());
             let budget = self
                 .query
                 .get_escalation_budget()
@@ -461,7 +439,7 @@ impl SearchTask<'_> {
                 return Ending::Exhausted;
             }
             let limits = &mut traversal.beam.limits;
-            limits.slack = MIN_COVERED_SLACK_FRACTION * self.query.slack;
+            limits.slack = min_slack;
             limits.max_expansion_count = stable_count.min(budget);
         }
         Ending::Converged

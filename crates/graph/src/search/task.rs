@@ -1,8 +1,7 @@
 //! The inputs of one search, and the list of its results so far.
 
 use super::ranking::compare_neighbors;
-use super::traversal::Routing;
-use super::{Neighbor, NodeFilter, RowReader, SearchQuery};
+use super::{Neighbor, NodeFilter, RowReader, SearchQuery, TraversalLimits};
 use crate::graph::View;
 use crate::norm_bands::NormBand;
 use vecgraft_model::NodeId;
@@ -16,10 +15,9 @@ pub(super) struct SearchTask<'a> {
     pub query: SearchQuery<'a>,
     /// Set only if there are `bands`.
     pub query_norm: f32,
-    /// If there are none, the search starts from the entry points.
-    pub seeds: &'a [u32],
     pub filter: Option<SharedFilter<'a>>,
-    pub routing: Routing,
+    /// They apply only with a `filter`.
+    pub limits: TraversalLimits,
 }
 
 /// Like [`NodeFilter::retain_nodes`].
@@ -43,7 +41,7 @@ impl NodeFilter for SearchTask<'_> {
 
     #[inline(always)]
     fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
-        if let Some(retain_matches) = self.filter {
+        if let Some(retain_matches) = self.filter.filter(|_| !nodes.is_empty()) {
             retain_matches(nodes);
         }
         if self.view.header.counts.dead_count > 0 {

@@ -84,15 +84,15 @@ fn search_cells(
 }
 
 /// Checks the recall among every third live node, that sketches change no result, and that a search
-/// among all nodes ends early.
+/// measures fewer codes than a scan of its matches.
 #[track_caller]
 fn check_searches(table: &Table, queries: &[Vector]) {
     let live_nodes = &table.list_live_nodes();
     let matches = &Vec::from_iter(live_nodes.iter().copied().step_by(3));
-    let (mut found_count, mut code_count) = (0, 0);
+    let (mut found_count, mut code_counts) = (0, [0; 2]);
     for vector in queries {
         let expected = &table.rank_exactly(vector, matches)[..RESULT_COUNT];
-        let [(found, _), (listed, _)] = [true, false].map(|has_sketches| {
+        let [(found, code_count), (listed, _)] = [true, false].map(|has_sketches| {
             search_cells(
                 table,
                 None,
@@ -109,12 +109,14 @@ fn check_searches(table: &Table, queries: &[Vector]) {
             matches: live_nodes,
             has_sketches: false,
         };
-        code_count += search_cells(table, None, vector, source).1 / queries.len();
+        code_counts[0] += code_count / queries.len();
+        code_counts[1] += search_cells(table, None, vector, source).1 / queries.len();
     }
     let recall = found_count as f64 / (RESULT_COUNT * queries.len()) as f64;
     assert!(
-        recall >= 0.98 && code_count < live_nodes.len(),
-        "recall is {recall}, and code_count is {code_count} for {} nodes",
+        recall >= 0.98 && code_counts[0] < matches.len() && code_counts[1] < live_nodes.len() / 2,
+        "recall is {recall}, and code_counts are {code_counts:?} for {} matches and {} nodes",
+        matches.len(),
         live_nodes.len()
     );
 }

@@ -12,7 +12,7 @@ use crate::search::beam::Candidate;
 use crate::search::probe::CodeProbe;
 use crate::search::scan::measure_in_blocks;
 use std::ops::Range;
-use vecgraft_distance::find_values_below;
+use vecgraft_distance::{find_values_below, run_vectorized};
 use vecgraft_model::NodeId;
 
 /// Matches are counted among one node in this many.
@@ -23,6 +23,8 @@ const MIN_STEP_CELL_COUNT: usize = 4;
 const MAX_STEP_CELL_COUNT: usize = 256;
 /// Bounds the nodes that are listed together.
 const MAX_GROUP_PAGE_COUNT: usize = 2048;
+/// Candidates are verified once they are this multiple of the width.
+const CANDIDATES_PER_WIDTH: usize = 8;
 /// Listed matches are kept in one bucket for this many consecutive ranks.
 const BUCKET_CELL_COUNT: usize = 64;
 /// The matches are listed once this fraction of the cost of that has been wasted on other nodes.
@@ -93,7 +95,6 @@ impl CellScan {
                 true => self.measure_pages(task, &ranks),
                 false => self.measure_buckets(task, &ranks),
             }
-            self.verify_candidates(task, &ranks);
             self.sampled_nodes.sort_unstable();
             self.sampled_nodes.dedup();
             task.retain_matches(&self.order, &ranks, &mut self.sampled_nodes);
@@ -103,6 +104,7 @@ impl CellScan {
                 / new_count.max(STEP_MATCH_COUNT / 2))
             .clamp(MIN_STEP_CELL_COUNT, MAX_STEP_CELL_COUNT);
         }
+        self.verify_candidates(task, self.read_cell_count);
     }
 
     fn measure_pages(&mut self, task: &mut CellTask, ranks: &Range<usize>) {
@@ -112,7 +114,17 @@ impl CellScan {
             self.masks.clear();
             self.masks.resize(pages.len(), u64::MAX);
             (task.source).select_entries(task.members, pages, &mut self.masks);
-            (task.members).append_nodes(pages, &self.masks, task.slot_count, &mut self.nodes);
+            run_vectorized(
+                #[inline(always)]
+                || {
+                    (task.members).append_nodes(
+                        pages,
+                        &self.masks,
+                        task.slot_count,
+                        &mut self.nodes,
+                    )
+                },
+            );
             self.measure_nodes(task, ranks);
         }
         self.pages = all_pages;
@@ -195,14 +207,14 @@ impl CellScan {
             },
         );
         self.measured_count += self.nodes.drain(..).count();
-        if self.candidates.len() > MAX_GROUP_PAGE_COUNT {
-            self.verify_candidates(task, ranks);
+        if self.candidates.len() > CANDIDATES_PER_WIDTH * task.width {
+            self.verify_candidates(task, ranks.end);
         }
     }
 
     /// Empties `candidates` into `nearest`. It verifies the nearest first, which spares it most others.
-    fn verify_candidates(&mut self, task: &mut CellTask, ranks: &Range<usize>) {
-        let mut length = task.width;
+    fn verify_candidates(&mut self, task: &mut CellTask, cell_count: usize) {
+        let (mut length, ranks) = (task.width, &(0..cell_count));
         while !self.candidates.is_empty() {
             length = length.min(self.candidates.len());
             self.candidates.select_nth_unstable(length - 1);

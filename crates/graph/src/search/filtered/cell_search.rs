@@ -9,21 +9,17 @@ use super::cell_scan::{CellScan, CellTask, merge_candidates};
 use super::{FilterSize, MatchSource};
 use crate::search::beam::{BeamLimits, Candidate};
 use crate::search::traversal::{Routing, Traversal};
-use crate::search::{Neighbor, NodeFilter, SearchMethod, SearchQuery, SearchScratch};
+use crate::search::{MAX_MARGIN, Neighbor, NodeFilter, SearchMethod, SearchQuery, SearchScratch};
 use crate::{Graph, VectorSource};
 use vecgraft_model::NodeId;
 
 /// Two rounds double the work.
 const ROUND_GROWTH: f64 = std::f64::consts::SQRT_2;
-/// A search expands one match for this many that it reads from cells.
-const MATCHES_PER_EXPANSION: usize = 48;
-/// It stops expanding if an expansion finds fewer new matches than this.
-const MIN_MATCHES_PER_EXPANSION: usize = 2;
-/// Stability is judged on so many of the nearest matches that this many may be replaced.
-const MIN_REPLACED_COUNT: f64 = 5.0;
-
-/// With fewer candidates for each result, the ranking refutes a third of the searches for 100 results.
-const WIDTH_PER_RESULT: usize = 12;
+/// For this many matches that a search reads from cells, it checks one of the nearest nodes that links
+/// have led to, and expands it if it matches. So links get little work if they rarely lead to matches.
+const MATCHES_PER_EXPANSION: usize = 32;
+/// If the ranking refutes its candidates, a search is repeated with this many times as many.
+const RETRY_WIDTH_FACTOR: usize = 8;
 
 struct SourceFilter<'a>(&'a mut dyn MatchSource);
 
@@ -52,57 +48,60 @@ impl Graph {
         let members = self.get_cell_members()?;
         self.prepare_query(&view, query.vector, self.config.metric, scratch);
         scratch.work.record_method(SearchMethod::CellSearch);
-        let (scan, traversal) = (&mut scratch.cell_scan, &mut scratch.traversal);
-        scan.order
-            .rank_cells(&view.cells.centroids, &scratch.code.query);
-        scratch.work.code_count += scan.order.cells.len();
-        scan.start_scan();
-        let stable_count = (MIN_REPLACED_COUNT / query.get_max_replaced_fraction()) as usize;
-        let stable_count = stable_count.max(query.result_count);
-        let width = (query.result_count.saturating_mul(WIDTH_PER_RESULT))
-            .max(query.get_scan_width())
-            .max(stable_count);
-        scratch.code.visit_lowered_probe(rows, codes, |probe| {
-            let task = &mut CellTask {
-                probe,
-                cells: &self.cells,
-                members,
-                source,
-                slot_count: view.header.counts.slot_count,
-                width,
-                listing_cost: size.estimate_scan_cost() as usize,
-            };
-            run_rounds(scan, traversal, task, query, size, stable_count);
-        });
-        scan.release_buckets();
-        let is_complete = scan.nearest.len() < width;
-        std::mem::swap(&mut scratch.scan.candidates, &mut scan.nearest);
-        let probe = &mut scratch.code.create_probe(rows, codes);
-        scratch.scan.estimate_candidates(probe);
-        // As in a scan, only `width` bounds the vector reads.
-        let unbounded_query = SearchQuery {
-            budget: u32::MAX,
-            ..query
-        };
-        (scratch.ranking).select_traversed(
-            &scratch.scan.candidates,
-            is_complete,
-            unbounded_query,
-            probe,
-        );
-        (self.measure_selected(query, vectors, scratch)).then_some(&scratch.ranking.neighbors)
+        let order = &mut scratch.cell_scan.order;
+        order.rank_cells(&view.cells.centroids, &scratch.code.query);
+        scratch.work.code_count += order.cells.len();
+        for width_factor in [1, RETRY_WIDTH_FACTOR] {
+            let (scan, traversal) = (&mut scratch.cell_scan, &mut scratch.traversal);
+            let width = query.get_scan_width().saturating_mul(width_factor);
+            scan.start_scan();
+            scratch.code.visit_lowered_probe(rows, codes, |probe| {
+                let task = &mut CellTask {
+                    probe,
+                    cells: &self.cells,
+                    members,
+                    source,
+                    slot_count: view.header.counts.slot_count,
+                    width,
+                    listing_cost: (size.estimate_listing_cost() + size.match_count) as usize,
+                };
+                run_rounds(scan, traversal, task, query, size);
+            });
+            scan.release_buckets();
+            std::mem::swap(&mut scratch.scan.candidates, &mut scan.nearest);
+            (scratch.scan).estimate_candidates(&mut scratch.code.create_probe(rows, codes));
+            for margin in [query.get_ranking_margin(), MAX_MARGIN] {
+                let (candidates, probe) = (
+                    &scratch.scan.candidates,
+                    &scratch.code.create_probe(rows, codes),
+                );
+                // As in a scan, only `width` bounds the vector reads.
+                let limits = (margin, usize::MAX);
+                (scratch.ranking).select_within_limits(
+                    candidates,
+                    candidates.len() < width,
+                    query.result_count,
+                    limits,
+                    probe,
+                );
+                if self.measure_selected(query, vectors, scratch) || source.has_failed() {
+                    return Some(&scratch.ranking.neighbors);
+                }
+            }
+        }
+        None
     }
 }
 
-/// Fills `scan.nearest`, until the first `stable_count` are stable or all cells have been read.
+/// Fills `scan.nearest`, until the first `query.get_scan_width()` are stable or all cells have been read.
 fn run_rounds(
     scan: &mut CellScan,
     traversal: &mut Traversal,
     task: &mut CellTask,
     query: SearchQuery<'_>,
     size: &FilterSize,
-    stable_count: usize,
 ) {
+    let stable_count = query.get_scan_width();
     let max_replaced_count =
         (query.get_max_replaced_fraction() * stable_count as f64).round() as usize;
     // Only its budget ends the traversal.
@@ -145,9 +144,6 @@ fn run_rounds(
 
 /// Continues the traversal among the matches from `scan.nearest`, and adds its results to them.
 fn follow_links(scan: &mut CellScan, traversal: &mut Traversal, task: &mut CellTask) {
-    if traversal.distance_count < MIN_MATCHES_PER_EXPANSION * traversal.expanded_nodes.len() {
-        return;
-    }
     let (rows, seeds) = (
         task.probe.rows,
         scan.nearest.iter().map(|one| one.get_node()),

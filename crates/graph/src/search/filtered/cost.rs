@@ -1,37 +1,41 @@
-//! The cost model of filtered searches. Its unit is the time in which a scan measures one code.
+//! The cost model of filtered searches. Its unit is the time in which a scan lists and measures one match.
 //!
 //! Invariant: every figure depends only on the query and on replicated state, and uses only operations
 //! that round alike on all platforms. `journal/cells.md` has the measurements.
 
+use super::TraversalLimits;
 use crate::Graph;
 use crate::cells::members::PAGE_ENTRY_COUNT;
-use crate::search::{SearchQuery, SearchScratch};
+use crate::search::SearchQuery;
+use crate::search::budget::compute_power;
 
 /// A distance in a traversal, and the fraction that each check of a filter adds to it.
-const TRAVERSAL_DISTANCE_COST: f64 = 4.0;
+const TRAVERSAL_DISTANCE_COST: f64 = 2.0;
 const CHECK_COST_FRACTION: f64 = 0.05;
 /// Distances that an unfiltered traversal computes per unit of beam width, with and without a slack.
-const DISTANCES_PER_WIDTH: [f64; 2] = [50.0, 25.0];
+const DISTANCES_PER_WIDTH: [f64; 2] = [100.0, 50.0];
 /// An entry of the filter index that is read to list the matches.
-const LISTED_ENTRY_COST: f64 = 0.25;
-const CENTROID_COST: f64 = 1.0;
-const SKETCH_PAGE_COST: f64 = 2.0;
+const LISTED_ENTRY_COST: f64 = 0.06;
+/// A cell search reads a page of the sketches of each checked field, and one of their nodes.
+const SKETCH_PAGE_COST: f64 = 1.0;
 
-/// The first test of convergence follows this many times √matches, at the reference effort.
-const FIRST_MATCHES_PER_ROOT: f64 = 64.0;
+/// At the reference effort, a cell search typically costs this many times √matches, apart from its
+/// pages and centroids. Its first test of convergence follows the second multiple.
+const TYPICAL_COST_PER_ROOT: f64 = 160.0;
+const FIRST_MATCHES_PER_ROOT: f64 = 24.0;
 const REFERENCE_EFFORT: f64 = 64.0;
-const REFERENCE_RESULT_COUNT: f64 = 10.0;
-/// At that effort, a cell search has converged once the second half of its work has replaced at most
-/// this fraction of its nearest matches.
-const MAX_REPLACED_FRACTION: f64 = 0.05;
-/// It then has typically cost this multiple of the codes before its first test.
-const CELL_SEARCH_FACTOR: f64 = 2.0;
+const REFERENCE_RESULT_COUNT: f32 = 10.0;
+/// At that effort, it has converged once the second half of its work has replaced at most this fraction
+/// of its candidates. The results are then about three times as stable.
+const MAX_REPLACED_FRACTION: f64 = 0.08;
+/// The fraction grows with `result_count`, up to this multiple of the reference.
+const MAX_COUNT_RATIO: f32 = 10.0;
 
-/// A traversal misses matches behind the nodes that its filter rejects. Cells replace it if the rank of its
-/// last result among all nodes exceeds both this multiple of that with an independent filter, and this
-/// multiple of `result_count`.
-const MAX_RANK_RATIO: f64 = 2.0;
-const MAX_RANK_PER_RESULT: f64 = 4.0;
+/// A traversal misses matches behind the nodes that its filter rejects. It is abandoned if the rank of its
+/// last result among all nodes exceeds both that with an independent filter by this many standard
+/// deviations, and this multiple of `result_count`.
+const MAX_RANK_DEVIATIONS: f64 = 3.0;
+const MAX_RANK_PER_RESULT: f64 = 2.5;
 
 /// Estimates for one filter at the pinned position.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,19 +50,14 @@ pub struct FilterSize {
 }
 
 /// The methods that a search tries in turn, before it scans all matches.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct FilteredPlan {
-    /// The `max_distance_count` of [`Graph::search_filtered`].
-    pub traversal_budget: Option<usize>,
-    /// Whether to call [`Graph::search_cells`].
+pub(super) struct FilteredPlan {
+    pub traversal_limits: Option<TraversalLimits>,
     pub uses_cells: bool,
-    /// A traversal's results are discarded if [`SearchScratch::get_result_rank`] exceeds it.
-    pub max_result_rank: usize,
 }
 
 impl FilterSize {
-    pub(super) fn estimate_scan_cost(&self) -> f64 {
-        self.match_count + LISTED_ENTRY_COST * self.listed_count
+    pub(super) fn estimate_listing_cost(&self) -> f64 {
+        LISTED_ENTRY_COST * self.listed_count
     }
 }
 
@@ -75,59 +74,63 @@ impl SearchQuery<'_> {
             .map(|count| count as usize)
     }
 
+    /// Returns the value to which the work of a cell search is proportional.
+    fn compute_cell_work(&self, size: &FilterSize) -> f64 {
+        let relative_width = self.get_beam_width() as f64 / REFERENCE_EFFORT;
+        (size.match_count * relative_width.sqrt()).sqrt()
+    }
+
     /// Returns the matches that a cell search reads before its first test of convergence.
     pub(super) fn count_first_matches(&self, size: &FilterSize) -> f64 {
-        let relative_width = self.get_beam_width() as f64 / REFERENCE_EFFORT;
-        let count = FIRST_MATCHES_PER_ROOT * (size.match_count * relative_width.sqrt()).sqrt();
-        count
+        (FIRST_MATCHES_PER_ROOT * self.compute_cell_work(size))
             .min(size.match_count / 2.0)
             .max(self.get_budget() as f64)
     }
 
     /// Returns the `MAX_REPLACED_FRACTION` at this query's effort.
     pub(super) fn get_max_replaced_fraction(&self) -> f64 {
-        let count_factor = (self.result_count as f64 / REFERENCE_RESULT_COUNT)
-            .max(1.0)
-            .sqrt();
-        let effort = (f64::from(self.effort) / count_factor).max(REFERENCE_EFFORT / 2.0);
-        MAX_REPLACED_FRACTION * REFERENCE_EFFORT / effort
-    }
-}
-
-impl SearchScratch {
-    /// Returns the rank among all nodes of the last result of [`Graph::search_filtered`].
-    pub fn get_result_rank(&self) -> usize {
-        self.filtered.result_rank.unwrap_or(0)
+        let count_ratio = (self.result_count as f32 / REFERENCE_RESULT_COUNT).max(1.0);
+        let effort = f64::from(self.effort as f32 / count_ratio.sqrt()).max(REFERENCE_EFFORT / 2.0);
+        let count_factor = f64::from(compute_power(count_ratio.min(MAX_COUNT_RATIO), 12));
+        MAX_REPLACED_FRACTION * count_factor * REFERENCE_EFFORT / effort
     }
 }
 
 impl Graph {
     /// A traversal finds out early whether the filter accepts enough nodes near the query, so it is tried
     /// with the cost of the next cheapest method as its budget.
-    pub fn plan_filtered_search(&self, query: SearchQuery<'_>, size: &FilterSize) -> FilteredPlan {
+    pub(super) fn plan_filtered_search(
+        &self,
+        query: SearchQuery<'_>,
+        size: &FilterSize,
+    ) -> FilteredPlan {
         let view = self.read_view(query.pinned);
-        let (cell_count, scan_cost) = (
-            view.cells.centroids.get_cell_count(),
-            size.estimate_scan_cost(),
-        );
-        let first_count = query.count_first_matches(size);
+        let cell_count = view.cells.centroids.get_cell_count();
+        let scan_cost = size.match_count + size.estimate_listing_cost();
+        let typical_cost = TYPICAL_COST_PER_ROOT * query.compute_cell_work(size);
         let live_count = f64::from(view.header.counts.live_count);
-        let page_count = live_count / PAGE_ENTRY_COUNT as f64;
+        let page_count = (size.check_count + 1) as f64 * live_count / PAGE_ENTRY_COUNT as f64;
         let selection_cost = SKETCH_PAGE_COST * page_count + size.selected_count - size.match_count;
-        let cell_cost = CENTROID_COST * cell_count as f64
-            + CELL_SEARCH_FACTOR * first_count
-            + selection_cost * (first_count / size.match_count).min(1.0);
+        let cell_cost = cell_count as f64
+            + typical_cost
+            + selection_cost * (typical_cost / size.match_count).min(1.0);
         let uses_cells = view.codes.is_some() && cell_count > 0 && cell_cost < scan_cost;
         let cost = if uses_cells { cell_cost } else { scan_cost };
-        let rank_per_result =
-            (MAX_RANK_RATIO * live_count / size.match_count).max(MAX_RANK_PER_RESULT);
-        FilteredPlan {
-            traversal_budget: query.compute_traversal_budget(cost, size.check_count),
-            uses_cells,
-            max_result_rank: match uses_cells {
-                true => (query.result_count as f64 * rank_per_result) as usize,
-                false => usize::MAX,
+        let result_count = query.result_count as f64;
+        let match_rank = result_count + MAX_RANK_DEVIATIONS * result_count.sqrt();
+        let max_rank =
+            (match_rank * live_count / size.match_count).max(MAX_RANK_PER_RESULT * result_count);
+        let create_limits = |max_distance_count| TraversalLimits {
+            max_distance_count,
+            max_result_rank: match view.codes {
+                Some(_) => max_rank as usize,
+                None => usize::MAX,
             },
+        };
+        let budget = query.compute_traversal_budget(cost, size.check_count);
+        FilteredPlan {
+            traversal_limits: budget.map(create_limits),
+            uses_cells,
         }
     }
 }
