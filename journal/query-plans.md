@@ -79,4 +79,10 @@ gave 15% to 35% more; the columns do not use them.
   offset beyond a 64th of the matches: 0.2 to 0.5 µs each. The first is now the costly read of `bench spike`.
 - A conjunction of wide ranges is listed for its total: 6 to 10 ms for two ranges of 50%.
 - An estimate multiplies the fractions of its operands, so it is far too low for `new york`.
-- A `VECTOR_RANGE` ignores the rest of its filter: beside a 0.1% tag, a wide or negated one scans the index for 150 to 220 ms.
+- A `VECTOR_RANGE` on another field than the search's rows ignores the rest of its filter.
+
+## Ranges beside a filter
+
+A range ignored the rest of its filter: beside a 0.1% tag, a wide or negated one scanned the index for 150 to 220 ms. Each range term is now
+replaced by the constant that favors a match, and only the matches of that filter are measured. They are listed at the pinned position, until
+they outnumber what a traversal costs, so all nodes choose the same method.

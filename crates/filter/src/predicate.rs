@@ -226,6 +226,18 @@ impl CompiledFilter {
         self.root = Predicate::intersect_operands([root, exclusion]);
     }
 
+    /// Returns a filter without `VECTOR_RANGE` terms that accepts each match, whatever its distances.
+    pub fn remove_ranges(&self) -> Self {
+        let root = self.root.replace_ranges(true);
+        Self {
+            implies_membership: root.implies_membership(),
+            root,
+            ranges: Vec::new(),
+            scored_terms: None,
+            expiry_condition: None,
+        }
+    }
+
     pub fn matches_all_documents(&self) -> bool {
         matches!(&self.root, Predicate::And(operands) if operands.is_empty())
     }

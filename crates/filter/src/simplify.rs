@@ -8,6 +8,19 @@ use crate::predicate::Predicate;
 use std::collections::BTreeMap;
 
 impl Predicate {
+    /// Replaces each `VectorRange` by the constant that favors the result `is_match`.
+    pub(crate) fn replace_ranges(&self, is_match: bool) -> Self {
+        let operands = (self.get_operands().iter()).map(|operand| operand.replace_ranges(is_match));
+        match self {
+            _ if !self.has_vector_range() => self.clone(),
+            Self::And(_) => Self::intersect_operands(operands),
+            Self::Or(_) => Self::unite_operands(operands),
+            Self::Not(operand) => Self::negate_operand(operand.replace_ranges(!is_match)),
+            _ if is_match => Self::And(Vec::new()),
+            _ => Self::Or(Vec::new()),
+        }
+    }
+
     pub(crate) fn negate_operand(operand: Self) -> Self {
         match operand {
             Self::Not(operand) => *operand,

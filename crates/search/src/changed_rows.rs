@@ -1,10 +1,12 @@
 //! The rows of each partition that have changed since the pinned position.
 
+use crate::Interruption;
 use crate::plan::SearchPlan;
-use crate::view::{NODE_PARTITION_INDEX, RowAddress, RowLayout, RowSets};
+use crate::view::{NODE_PARTITION_INDEX, PartitionReader, RowAddress, RowLayout, RowSets};
 use hashbrown::HashMap;
 use roaring::RoaringBitmap;
-use vecgraft_filter::{ChangedRows, DocumentFields};
+use vecgraft_filter::{ChangedRows, CompiledFilter, DocumentFields, get_segment_rows};
+use vecgraft_model::IndexDefinition;
 use vecgraft_state::catalog::{Catalog, IndexId};
 use vecgraft_state::document::Document;
 use vecgraft_state::pin::{ChangeAddress, ReadError, UndoReader};
@@ -86,6 +88,36 @@ impl RowChanges {
         undo: &'u UndoReader,
     ) -> impl Iterator<Item = Document<'u>> {
         (self.old_documents.values()).filter_map(|&change| undo.get_old_document(change))
+    }
+
+    /// Returns the matches that one segment had at the position. `filter` has no `VECTOR_RANGE` term.
+    pub fn select_pinned_matches(
+        &mut self,
+        undo: &mut UndoReader,
+        (catalog, definition): (&Catalog, &IndexDefinition),
+        filter: &CompiledFilter,
+        reader: &mut PartitionReader,
+        segment_index: usize,
+    ) -> Result<RoaringBitmap, Interruption> {
+        let mut rows = filter.select_matches(reader, segment_index);
+        reader.finish_step()?;
+        undo.read_new_steps()?;
+        self.add_steps(undo, catalog);
+        let partition_index = reader.partition_index;
+        for row in self.rows[partition_index].range(get_segment_rows(segment_index)) {
+            let document = self.find_old_document(
+                undo,
+                RowAddress {
+                    partition_index,
+                    row,
+                },
+            );
+            match document.is_some_and(|own| filter.matches_fields(definition, &own, |_| false)) {
+                true => rows.insert(row),
+                false => rows.remove(row),
+            };
+        }
+        Ok(rows)
     }
 
     /// Calls `read` with the changes of one partition, which follow the undo log while it runs.

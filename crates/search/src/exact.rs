@@ -10,7 +10,7 @@ use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::pin::UndoReader;
 
 /// Slots whose labels are read before their vectors are.
-const SCAN_BATCH_SLOT_COUNT: u32 = 4096;
+pub(crate) const SCAN_BATCH_SLOT_COUNT: u32 = 4096;
 /// Neighbors at the same distance as the last requested one are kept up to this number, so that the
 /// resolve step can break the tie by key.
 const MAX_TIE_COUNT: usize = 1024;

@@ -1,14 +1,18 @@
 //! Computes the matches of each `VECTOR_RANGE` term, which the filter then treats as a bitmap.
 
+mod candidates;
+
+use crate::exact::SCAN_BATCH_SLOT_COUNT;
 use crate::plan::VectorClause;
 use crate::source::ClauseSource;
 use crate::view::{NODE_PARTITION_INDEX, RowLayout, RowSets};
 use crate::{Interruption, Search};
+use candidates::Candidates;
 use hashbrown::HashMap;
 use roaring::RoaringBitmap;
 use vecgraft_distance::compute_max_distance;
 use vecgraft_filter::RangeClause;
-use vecgraft_graph::{Neighbor, SearchQuery};
+use vecgraft_graph::{Graph, Neighbor, SearchQuery};
 use vecgraft_model::{CommandError, Filter, TableId};
 use vecgraft_state::effort::{EffortLevels, MEASURED_NEIGHBOR_COUNTS, SearchKind, plan_traversal};
 use vecgraft_state::keyspace::DocumentId;
@@ -22,8 +26,8 @@ const GRAPH_RESULT_COUNTS: [usize; 5] = [32, 128, 512, 2048, 8192];
 /// `journal/filtered-search.md`.
 const EFFORT_FACTOR: u32 = 2;
 const SLACK_FACTOR: f32 = 1.5;
-/// A scan reads the codes of this many slots at a time.
-const CODE_SCAN_SLOT_COUNT: u32 = 1 << 17;
+/// A scan reads the codes of this many nodes at a time.
+const CODE_BATCH_LENGTH: usize = 1 << 17;
 
 pub(crate) struct RangeMatches {
     /// What the filter indexes read. The resolve step corrects only `distances`.
@@ -95,17 +99,19 @@ impl Search<'_> {
         })
     }
 
-    /// Calls `visit` with the nodes within the radius, and with some beyond it.
+    /// Calls `visit` with the nodes within the radius that the rest of the filter may accept, and with
+    /// some others.
     fn visit_nearby_nodes(
         &mut self,
         range: &RangeClause,
         clause: &VectorClause,
-        mut visit: impl FnMut(Neighbor),
+        visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
         let (table, pinned) = (&*clause.table, self.find_pinned_graph(clause));
+        let mut candidates = Candidates::new(self, clause);
         let is_exact = range.is_negated || self.request.is_exact();
         let Some((graph, live_count)) = self.load_graph(clause).filter(|_| !is_exact) else {
-            return self.measure_all_nodes(clause, visit);
+            return self.scan_candidates(clause, candidates, None, visit);
         };
         (self.store.query_sampler).offer_query(table, &clause.vector, &Filter::All);
         let levels = (MEASURED_NEIGHBOR_COUNTS.into_iter())
@@ -136,10 +142,8 @@ impl Search<'_> {
                 pinned,
                 ..query
             };
-            if query
-                .compute_traversal_budget(f64::from(live_count), 0)
-                .is_none()
-            {
+            let is_scan_costlier = |count| query.compute_traversal_budget(count, 0).is_some();
+            if !candidates.check_count(self, live_count, is_scan_costlier)? {
                 break;
             }
             let source = ClauseSource::new(self.store, self.undo, clause);
@@ -155,22 +159,34 @@ impl Search<'_> {
                 return Ok(());
             }
         }
+        let code_bound = plan_query(GRAPH_RESULT_COUNTS[0]).map(|_| (&*graph, max_distance));
+        self.scan_candidates(clause, candidates, code_bound, visit)
+    }
+
+    /// Calls `visit` with each candidate, unless its code in the graph of `code_bound` puts it beyond the
+    /// distance of `code_bound`.
+    fn scan_candidates(
+        &mut self,
+        clause: &VectorClause,
+        mut candidates: Candidates,
+        code_bound: Option<(&Graph, f32)>,
+        mut visit: impl FnMut(Neighbor),
+    ) -> Result<(), Interruption> {
+        let pinned = self.find_pinned_graph(clause);
         self.context.set_exact_query(clause);
-        let uses_codes = plan_query(GRAPH_RESULT_COUNTS[0]).is_some();
-        for slots in table.split_slots(CODE_SCAN_SLOT_COUNT) {
-            self.list_live_nodes(clause, slots);
+        let batch_length = code_bound.map_or(SCAN_BATCH_SLOT_COUNT as usize, |_| CODE_BATCH_LENGTH);
+        while candidates.take_batch(self, batch_length)? {
             let context = &mut *self.context;
             let (node_ids, scratch) = (&mut context.node_ids, &mut context.graph_scratch);
-            if uses_codes {
-                graph.retain_range_candidates(
+            match code_bound {
+                Some((graph, distance)) => graph.retain_range_candidates(
                     &clause.vector,
-                    max_distance,
+                    distance,
                     node_ids,
                     pinned,
                     scratch,
-                );
-            } else {
-                context.record_vector_scan();
+                ),
+                None => context.record_vector_scan(),
             }
             context.measure_nodes(self.store, self.undo, clause, &mut visit)?;
         }

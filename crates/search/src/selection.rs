@@ -11,7 +11,6 @@ use crate::view::{Partitions, RowAddress, RowSets, SegmentId};
 use crate::{Interruption, Search};
 use roaring::RoaringBitmap;
 use std::collections::BTreeMap;
-use vecgraft_filter::get_segment_rows;
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::pin::UndoReader;
 
@@ -138,19 +137,12 @@ impl Search<'_> {
             if matches.counts.remove(&segment_id).is_none() {
                 continue;
             }
-            let mut rows =
-                filter.select_matches(partitions.get_reader(partition_index)?, segment_index);
-            self.undo.read_new_steps()?;
-            changes.add_steps(self.undo, self.catalog);
-            for row in changes.rows[partition_index].range(get_segment_rows(segment_index)) {
-                let document = changes.find_old_document(self.undo, segment_id.locate_row(row));
-                match document.is_some_and(|own| {
-                    filter.matches_fields(&self.index.definition, &own, |_| false)
-                }) {
-                    true => rows.insert(row),
-                    false => rows.remove(row),
-                };
-            }
+            let (reader, schema) = (
+                partitions.get_reader(partition_index)?,
+                (self.catalog, &*self.index.definition),
+            );
+            let rows =
+                changes.select_pinned_matches(self.undo, schema, filter, reader, segment_index)?;
             matches.listed.insert_segment(segment_id, rows);
         }
         partitions.finish_reads()
