@@ -75,6 +75,7 @@ product as it is.
 - [Recall of far queries in a large index](far-queries.md)
 - [Filtered search](filtered-search.md)
 - [Cells and sketches for sparse matches](cells.md)
+- [Recall and cost of filtered searches](filtered-recall.md)
 - [Convergence, links between clusters, and the recall promise measured as a whole](recall-convergence.md)
 - [Recall with placeholders, across data, metrics, shares and orders](placeholder-matrix.md)
 - [Aggregation: one row pipeline, fed from columns or from hits](aggregation.md)

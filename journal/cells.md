@@ -14,7 +14,8 @@ that rejects the region around the query, both grow linearly with the index.
   its matches from them without listing all matches. Only the nearest selected nodes and a sample are checked against the filter index at
   the pinned position, so sketches and pages may differ between nodes while answers do not.
 - A **cell search** reads the matches of the nearest cells, and follows the links among the nearest matches. It ends once the second half
-  of its work has replaced at most 5% of the nearest 100 or `k`. Cells that say little about a query thus cost time and not recall.
+  of its work has replaced at most 8% of its 280 candidates, or 12% of 1,360 for `k` = 100. Cells that say little about a query thus cost
+  time and not recall. [Recall and cost of filtered searches](filtered-recall.md) has the measurements behind that rule.
 - **One cost model** (`graph/src/search/filtered/cost.rs`) prices a traversal, a cell search and a scan in measured codes.
 
 ## Measurements
