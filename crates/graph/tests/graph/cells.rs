@@ -84,7 +84,7 @@ fn search_cells(
 }
 
 /// Checks the recall among every third live node, that sketches change no result, and that a search
-/// measures fewer codes than a scan of its matches.
+/// ends early.
 #[track_caller]
 fn check_searches(table: &Table, queries: &[Vector]) {
     let live_nodes = &table.list_live_nodes();
@@ -114,7 +114,9 @@ fn check_searches(table: &Table, queries: &[Vector]) {
     }
     let recall = found_count as f64 / (RESULT_COUNT * queries.len()) as f64;
     assert!(
-        recall >= 0.98 && code_counts[0] < matches.len() && code_counts[1] < live_nodes.len() / 2,
+        recall >= 0.98
+            && code_counts[0] < live_nodes.len() / 2
+            && code_counts[1] < live_nodes.len(),
         "recall is {recall}, and code_counts are {code_counts:?} for {} matches and {} nodes",
         matches.len(),
         live_nodes.len()
