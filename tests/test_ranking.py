@@ -185,14 +185,6 @@ def test_score_with_the_earlier_functions(primary):
     assert search_scores(primary, "shoe", 0, 9, "SCORER", "TFIDF")[2] == [("c", 2), ("b", 1)]
 
 
-def test_leave_expired_documents_out_of_the_statistics(primary, shop):
-    primary.execute("HSET", "f", "title", "red red red")
-    primary.execute("PEXPIREAT", "f", 1)
-    assert search_scores(primary, "red", 0, 1)[2] == [
-        ("b", pytest.approx(score_word(shop, "red", "b")))
-    ]
-
-
 def test_add_scores_to_an_aggregation(primary, shop):
     steps = ["ADDSCORES", "LOAD", 1, "@__key", "APPLY", "@__score-@d", "AS", "rank"]
     query, parameters = "(~red)=>[KNN 3 @v $q AS d]", ["PARAMS", 2, "q", encode_vector([0, 0])]

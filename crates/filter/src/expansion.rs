@@ -12,7 +12,7 @@ use crate::term_index::{Term, TermBytes, count_heap_bytes, hash_term};
 use crate::term_table::TermEntry;
 use hashbrown::{HashMap, HashSet};
 use std::collections::BTreeMap;
-use vecgraft_model::{Affix, CommandError, IndexDefinition, Language};
+use vecgraft_model::{Affix, CommandError, Filter, IndexDefinition, Language};
 
 /// The terms that all stems and affixes of a query may stand for.
 const MAX_EXPANDED_TERM_COUNT: usize = 65_536;
@@ -100,6 +100,16 @@ impl Expansions {
                 "the query's stems and terms with '*' match more than {MAX_EXPANDED_TERM_COUNT} words or tags: lengthen those terms"
             ))),
         }
+    }
+
+    /// Bounds the further copies in the guards of a score. A guard takes two levels of `filter`.
+    pub fn count_guard_bytes(&self, filter: &Filter) -> usize {
+        fn count_levels(filter: &Filter) -> usize {
+            1 + (filter.get_operands().iter().map(count_levels))
+                .max()
+                .unwrap_or(0)
+        }
+        self.totals.byte_count / 3 * (count_levels(filter) / 2)
     }
 
     /// Adds the terms of the unchanged rows of one segment.

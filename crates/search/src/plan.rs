@@ -173,7 +173,9 @@ impl SearchPlan {
             fill_expansions(store, undo, catalog, &plan, definition, &mut expansions)?;
         }
         if expansions.has_terms() {
-            (plan.charge).grow_to(2 * filter_bytes + expansions.count_bytes()?)?;
+            let guard_bytes =
+                usize::from(is_scored) * expansions.count_guard_bytes(&request.filter);
+            (plan.charge).grow_to(2 * filter_bytes + expansions.count_bytes()? + guard_bytes)?;
             plan.filter = CompiledFilter::compile_expanded(
                 &request.filter,
                 definition,

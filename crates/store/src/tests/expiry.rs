@@ -115,6 +115,53 @@ fn answer_at_the_pinned_position_while_keys_are_hidden_and_deleted() {
 }
 
 #[test]
+fn score_equally_before_and_after_hidden_keys_are_deleted() {
+    let mut primary = Primary::new(3);
+    let definition = create_definition("i", "p:", vec![("text", FieldKind::Text)]);
+    primary.write_one(WriteCommand::CreateIndex(definition.into()));
+    let get_key = |number: usize| format!("p:{number}");
+    let get_text = |number: usize| format!("red{}", " shoe".repeat(number % 7));
+    primary.write_all((0..KEY_COUNT).map(|own| set_field(&get_key(own), "text", get_text(own))));
+    let numbers = LIVE_KEY_COUNT as usize..KEY_COUNT;
+    primary.write_all(numbers.map(|number| expire_key(&get_key(number), TIME_TO_LIVE_MS)));
+    primary.finish_background_work();
+    primary.restart_planner(SMALL_LIMITS);
+    primary.now_unix_ms += TIME_TO_LIVE_MS;
+    primary.run_batch(&[], &[]);
+    assert!(primary.store.state.read().catalog.has_expired_documents());
+    let commands = [ReadCommand::Search(Box::new(SearchRequest {
+        index_name: "i".into(),
+        filter: Filter::Text {
+            attributes: Vec::new(),
+            phrase: "shoe".into(),
+            form: TextForm::Quoted,
+        },
+        scoring: Scoring {
+            usage: ScoreUse::Reply,
+            ..Scoring::default()
+        },
+        ..SearchRequest::default()
+    }))];
+    let get_scores = |result: TransactionResult| match &result.replies[0] {
+        Reply::Search(response) => response.scores.clone().unwrap(),
+        reply => panic!("expected a search response, got {reply:?}"),
+    };
+    let store = create_store(7);
+    store.redo(&primary.log).unwrap();
+    let hidden_scores = get_scores(store.read(&commands));
+    let source = PinnedSource::pin_position(&store, &commands).unwrap();
+    primary.finish_background_work();
+    primary.feed_follower(&store);
+    let expected_scores = get_scores(store.read(&commands));
+    assert_eq!(expected_scores.len(), 8);
+    assert_eq!(hidden_scores, expected_scores);
+    assert_eq!(
+        get_scores(source.execute_commands(&commands).unwrap()),
+        expected_scores
+    );
+}
+
+#[test]
 fn neither_revive_nor_lose_a_key_when_the_clock_steps_back() {
     let mut primary = create_primary_with_due_keys();
     primary.run_batch(&[], &[]);

@@ -163,6 +163,22 @@ fn list_reads() -> Vec<ReadCommand> {
             limit: KEY_COUNT,
         })));
     }
+    // Each count and length of the statistics is in these scores.
+    let scored_searches = Vec::from_iter(commands.iter().filter_map(|command| {
+        let mut search = command.get_search()?.clone();
+        let Filter::Text { .. } = search.filter else {
+            return None;
+        };
+        let prefix = Filter::Text {
+            attributes: Vec::new(),
+            phrase: "w".into(),
+            form: TextForm::Partial(Affix::Prefix),
+        };
+        search.filter = Filter::And(vec![Filter::Optional(search.filter.into()), prefix]);
+        (search.scoring.usage, search.limit) = (ScoreUse::Reply, 2);
+        Some(ReadCommand::Search(search.into()))
+    }));
+    commands.extend(scored_searches.into_iter().take(3));
     commands
 }
 
