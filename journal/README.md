@@ -109,6 +109,7 @@ product as it is.
 - [Client connections: what real clients and fuzzing changed](client-compatibility.md)
 - [One budget for all client buffers](client-budget.md)
 - [Text and query semantics](text-and-query-semantics.md)
+- [Stems, BM25 and hybrid search](keyword-ranking.md)
 - [Late writes: a conflict check without time limits](late-writes.md)
 - [One connection state machine](connection-state-machine.md)
 - [Overload: refuse on a growing backlog, and classify reads by CPU time](overload.md)
