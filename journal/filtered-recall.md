@@ -67,6 +67,21 @@ Recall@10 and @100:
 | Conjunction 20% | 0.961, 0.957 | 0.974, 0.968 | 0.984, 0.984 |
 | Independent 20% | 0.980, 0.972 | 0.979, 0.968 | 0.984, 0.986 |
 
+Recall@1,000 is 0.965 or more for these kinds, on 40 queries. The new order and a stricter rule alone (a656ba2) gave 0.961 or more. Against that commit, mean and p99
+milliseconds for `k` = 10, as medians of three alternating runs of 100 queries. Single runs differed by up to a factor of 2.5.
+
+| Filter | a656ba2 | With the changes above |
+|---|---|---|
+| Opposed 5% | 4.3, 17 | 3.8, 11 |
+| Opposed 20% | 7.2, 42 | 4.9, 15 |
+| Conjunction 1% | 4.7, 11 | 3.2, 12 |
+| Conjunction 5% | 7.1, 15 | 6.1, 21 |
+| Conjunction 20% | 13.9, 45 | 6.8, 23 |
+| Independent 20% | 1.0, 5.8 | 0.7, 5.3 |
+
+On a replica under 18,000 price writes/s, correcting searches for the changes since their position was about 5% of the CPU time, and the apply 11%. A stamp for each slot
+could save only the first part, and was not built.
+
 ## Roofline
 
 An opposed filter of 20% needs about 100,000 codes at 3M on `text`, and 48,000 on MiniLM. Each is a random cache line, and a loop of bare prefetches takes 9 to
