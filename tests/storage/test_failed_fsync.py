@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from stored_keys import StoredKeys, overwrite_bytes, pad_log
+from stored_keys import StoredKeys, pad_log
 
 from harness import Cluster, require_program, wait_until
 
@@ -22,15 +22,14 @@ def test_write_a_usable_checkpoint_after_a_failed_fsync(
     subprocess.run(command, check=True)
     primary = cluster.create_node(vector_storage=vector_storage, log_retention="64kb")
     primary.environment |= {"LD_PRELOAD": str(library_path), "FAILURE_PATH": str(failure_path)}
+    if lost_part != "nothing":
+        primary.environment["LOST_OFFSET"] = "0" if lost_part == "header" else "4096"
     keys = StoredKeys(cluster.wait_for_primary([primary.start()]))
     pad_log(primary, 64 << 10)
     [first_segment_path] = primary.data_directory.glob(f"log/*-{1:020}.segment")
     failure_path.touch()
     with pytest.raises(redis.ResponseError, match="No space left"):
         primary.execute("SAVE")
-    if lost_part != "nothing":
-        for path in primary.data_directory.glob("*/*.vectors"):
-            overwrite_bytes(path, 0 if lost_part == "header" else 4096)
     failure_path.unlink()
 
     def is_saved() -> bool:
