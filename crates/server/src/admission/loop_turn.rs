@@ -39,6 +39,8 @@ thread_local! {
     static SEARCH_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
     /// The `SEARCH_TIME` at which the loop next polls its sockets.
     static POLL_SEARCH_TIME: Cell<Duration> = const { Cell::new(SLICE) };
+    /// The loop has forwarded a search since it last set `POLL_SEARCH_TIME`.
+    static HAS_FORWARDED: Cell<bool> = const { Cell::new(false) };
     /// The task that took the last turn from the queue, and when.
     static LAST_GRANT: Cell<Option<(task::Id, Instant)>> = const { Cell::new(None) };
 }
@@ -156,6 +158,12 @@ impl Drop for LoopTurn {
     }
 }
 
+/// Makes the current thread's loop poll again after one slice. Its polls then answer searches too, for
+/// less CPU time than its own searches take.
+pub fn record_forwarded_batch() {
+    HAS_FORWARDED.set(true);
+}
+
 async fn poll_sockets_if_due() {
     if SEARCH_TIME.get() >= POLL_SEARCH_TIME.get() {
         poll_sockets().await;
@@ -170,6 +178,7 @@ async fn poll_sockets() {
     let poll_time =
         (read_thread_cpu_time() - start_time).saturating_sub(SEARCH_TIME.get() - start_search_time);
     let budget = (poll_time * SEARCH_TIME_RATIO).clamp(SLICE, MAX_SEARCH_BUDGET);
+    let budget = if HAS_FORWARDED.take() { SLICE } else { budget };
     POLL_SEARCH_TIME.set(SEARCH_TIME.get() + budget);
 }
 

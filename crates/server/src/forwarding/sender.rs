@@ -5,7 +5,7 @@
 //! After any failure the search runs here.
 
 use super::deferred_reads::DeferredReads;
-use crate::admission::Ticket;
+use crate::admission::{Ticket, record_forwarded_batch};
 use crate::reads;
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
 use crate::server::Server;
@@ -84,6 +84,7 @@ impl ForwardingSession {
         else {
             return Ok(false);
         };
+        record_forwarded_batch();
         let execution = async {
             let mut outcomes = link.execute_batch(batch).await?.outcomes;
             // An error, such as one about memory, may not hold for this node.
@@ -108,6 +109,7 @@ impl ForwardingSession {
             .into_iter()
             .map_while(|outcome| self.deferred.answer_read(requester, outcome, false).ok());
         let answered_count = answers.count() as u64;
+        record_forwarded_batch();
         state
             .forwarded_search_count
             .fetch_add(answered_count, Relaxed);
