@@ -205,7 +205,9 @@ impl SharedState {
     fn record_connection(&self, round_trip: Duration) {
         let mut state = self.state.lock();
         state.silence = Some(SilenceDetector::new(round_trip));
-        state.estimator.record_round_trip(round_trip);
+        state
+            .estimator
+            .record_round_trip(round_trip, Instant::now());
     }
 
     fn fail_batches(&self) {
@@ -242,7 +244,7 @@ impl SharedState {
                 state.estimator.record_position(reply.position);
                 state.estimator.record_queue_delay(reply.queue_delay, now);
                 if let Some((sent, waker)) = state.pending_batches.remove(&batch_id) {
-                    state.estimator.record_round_trip(now - sent.send_time);
+                    state.estimator.record_round_trip(now - sent.send_time, now);
                     silence.record_round_trip(now - sent.send_time);
                     // A quick refusal must not make an overloaded node look fast.
                     let end_time = now + reply.get_refusal_cost();

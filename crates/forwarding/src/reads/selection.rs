@@ -3,6 +3,7 @@
 //! Both are measured by the sender, because a node that is stalled reports an empty queue.
 
 use crate::Target;
+use crate::link::CLOSE_TIMEOUT;
 use std::time::{Duration, Instant};
 use vecgraft_model::{NodeRole, Position};
 
@@ -22,6 +23,7 @@ const MIN_LATENCY: Duration = Duration::from_micros(100);
 /// Nodes with similar queues thus spend no time on forwarding to one another.
 const REPORTED_WAIT_FACTOR: u32 = 2;
 const SPARE_UTILIZATION: f32 = 0.9;
+const ROUND_TRIP_HALF_LIFE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 struct DecayingAverage {
@@ -59,6 +61,8 @@ pub(super) struct CostEstimator {
     queue_delay_time: Instant,
     /// The least that a handshake or a batch has taken.
     round_trip: Duration,
+    /// When the last of those ended.
+    round_trip_time: Instant,
 }
 
 /// Returns what is added to the cost of a read on a node with `role`.
@@ -91,7 +95,8 @@ impl CostEstimator {
             latency: average,
             position_wait: average,
             queue_delay_time: now,
-            round_trip: Duration::MAX,
+            round_trip: CLOSE_TIMEOUT,
+            round_trip_time: now,
         }
     }
 
@@ -106,8 +111,8 @@ impl CostEstimator {
         (self.target.queue_delay, self.queue_delay_time) = (queue_delay, now);
     }
 
-    pub fn record_round_trip(&mut self, round_trip: Duration) {
-        self.round_trip = self.round_trip.min(round_trip);
+    pub fn record_round_trip(&mut self, round_trip: Duration, now: Instant) {
+        (self.round_trip, self.round_trip_time) = (self.round_trip.min(round_trip), now);
     }
 
     /// Returns how long a search would wait for the node, if each takes `search_time`.
@@ -123,9 +128,12 @@ impl CostEstimator {
             true => 0,
             false => self.in_flight_read_count as u32 / self.target.thread_count,
         };
+        // Without the decay, one slow handshake would exclude the node for good.
+        let round_trip_weight =
+            (-(now - self.round_trip_time).div_duration_f32(ROUND_TRIP_HALF_LIFE)).exp2();
         (REPORTED_WAIT_FACTOR * reported_wait)
             .max(search_time * queue_length)
-            .saturating_add(self.round_trip)
+            .saturating_add(self.round_trip.mul_f32(round_trip_weight))
             .saturating_add(get_role_cost(self.target.role))
     }
 
@@ -305,7 +313,7 @@ mod tests {
             ..Target::default()
         };
         let mut estimator = CostEstimator::new(target, now);
-        estimator.record_round_trip(millisecond);
+        estimator.record_round_trip(millisecond, now);
         estimator.record_queue_delay(10 * millisecond, now);
         let estimate_ms = |estimator: &CostEstimator, age_ms| {
             let wait = estimator.estimate_wait(millisecond, now + age_ms * millisecond);
@@ -321,6 +329,11 @@ mod tests {
         assert_eq!(estimate_ms(&estimator, 30), 21.0);
         estimator.record_queue_delay(Duration::ZERO, now);
         assert_eq!(estimate_ms(&estimator, 30), 4.0);
+        assert_eq!(
+            estimate_ms(&estimator, 3000),
+            3.0,
+            "an old round trip is forgotten"
+        );
     }
 
     #[test]
