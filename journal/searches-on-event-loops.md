@@ -34,10 +34,17 @@ report carries the peer's queue delay. It counts twice, so that two overloaded n
 **Wrong guess: reads in flight are a queue on the peer.** On a sender near its limit, most are answers that wait in its own socket. It then kept about seven searches
 for each poll, which lengthened the next one. With `--ef 100`, direct clients stayed at a p99 of 12 to 28 ms and Sentinel pools had no relief. Those reads now count only on a peer above 90% load.
 
+A second feedback remained. A connection with a backlog could fill the whole search budget, four times the last poll, while forwarding needed a third of the core. Polls then grew until
+the budget's cap, and the p99 stayed at 25 to 50 ms. A loop that forwards now polls after each slice. In the demo's spike on eight shared Intel cores, one core that got 10,000 to 18,000 searches/s
+had no relief before (two runs), and relief 1.7 and 0.4 s after serving with it. Forwarding took about 35 to 45 µs of that core for each search.
+
+The peer's wait includes the least round trip. A slow handshake could thus exclude a peer for good, so that term decays while nothing is forwarded. One test of forwarding failed once on a starved
+machine, which this may explain; six runs of that version on starved cores did not repeat it.
+
 ## Results
 
-`scripts/measure_spikes.py`, on an idle 32-core EPYC virtual machine, one run each unless a range is given. 06fe4bf is before, and f2a888d after, without the last correction.
-The changes were not measured apart. [Relief](../docs/relief.md) has the final figures.
+`scripts/measure_spikes.py`, on an idle 32-core EPYC virtual machine, one run each unless a range is given. 06fe4bf is before, and f2a888d after, without the last three corrections.
+The changes were not measured apart. 
 
 | Case | Before | After |
 |---|---|---|
@@ -63,7 +70,8 @@ A write's p50 rose from 3 to 26 ms when its one-core primary was saturated. Each
 | Niceness for the loops and calibration, and that slice for `lookahead` and `worker` | 7.2 | 17, 40 |
 
 **Wrong guess: commits lack CPU time.** Niceness changed nothing, and yielding made it worse. Searches get four times the duration of the last poll, and that was wall time.
-So each commit that preempted a poll postponed the next one, by up to 10 ms, and a write needs two to four. It is now the thread's CPU time. `lookahead` keeps the short slice.
+So each commit that preempted a poll postponed the next one, by up to 10 ms, and a write needs two to four. It is now the thread's CPU time. With both changes, the demo's write p99 in the spike was 1.4 times normal or less
+in four runs, at 100 writes/s; the table's case was not run again. `lookahead` keeps the short slice.
 So do the stream's threads and a router's relay of writes, neither of which was measured by itself.
 
 ## Clients that reconnect
