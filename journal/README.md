@@ -80,6 +80,7 @@ product as it is.
 - [Recall with placeholders, across data, metrics, shares and orders](placeholder-matrix.md)
 - [Aggregation: one row pipeline, fed from columns or from hits](aggregation.md)
 - [GEO fields as numbers](geo.md)
+- [`FT.ALTER`: a schema version in each document](added-fields.md)
 - [Filter rows: the same answer on every node](filter-rows.md)
 - [Query plans without cliffs](query-plans.md)
 - [Answering at one position: a publish lock and a ring of changes](publish-lock.md)

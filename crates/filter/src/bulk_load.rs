@@ -1,5 +1,6 @@
 //! Builds a segment in one pass over its documents, which lie scattered in memory.
 
+use crate::added_fields::indexes_field;
 use crate::analyzer::StopWords;
 use crate::field_types::parse_field_number;
 use crate::fingerprint::{NO_TERM, add_term, compute_fingerprint};
@@ -185,6 +186,7 @@ impl FilterIndex {
             document.read_values(definitions, &mut values);
             for ((builder, definition), &value) in builders.iter_mut().zip(definitions).zip(&values)
             {
+                let value = value.filter(|_| indexes_field(document, definition));
                 builder.push_document(definition, &stop_words, *row, document, value);
             }
             if let Some(time) = get_expiry(document) {

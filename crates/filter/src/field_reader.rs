@@ -3,7 +3,7 @@
 use crate::column::Element;
 use crate::growth::has_terms;
 use crate::index::FilterIndex;
-use crate::numeric_index::ABSENT_KEY;
+use crate::numeric_index::{ABSENT_KEY, decode_numeric_key};
 use crate::segment::{FieldIndex, SEGMENT_ROW_COUNT, Segment, SharedColumn, get_segment_index};
 use crate::term_set::TermSet;
 use crate::word_order::WordOrders;
@@ -121,6 +121,22 @@ impl<'a> FieldReader<'a> {
             *value |= element.get_value().into();
         }
         fence(Acquire);
+    }
+
+    /// Appends the NUMERIC value of each of `rows`, which lie in one segment, or NaN if it has none.
+    pub fn append_numbers(&mut self, rows: &[u32], numbers: &mut Vec<f64>) {
+        // `ABSENT_KEY` decodes to NaN.
+        match rows.first().and_then(|&row| self.find_column(row)) {
+            Some(SharedColumn::Keys(keys)) => {
+                let get_key = |&row: &u32| keys[(row % SEGMENT_ROW_COUNT) as usize].get_value();
+                numbers.extend(rows.iter().map(get_key).map(decode_numeric_key));
+                fence(Acquire);
+            }
+            _ => numbers.extend(
+                rows.iter()
+                    .map(|&row| decode_numeric_key(self.get_column_value(row))),
+            ),
+        }
     }
 
     /// Calls `visit` for each of `rows` with an integer that is ordered like its NUMERIC value.

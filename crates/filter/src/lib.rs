@@ -5,6 +5,7 @@
 //! of the rows and their documents, and not of the order of the updates. This crate knows nothing
 //! of keys, shards, positions or vector contents.
 
+mod added_fields;
 mod analyzer;
 mod bulk_load;
 mod column;

@@ -131,6 +131,8 @@ pub struct CompiledFilter {
     pub(crate) root: Predicate,
     /// Whether `root` is false for every row that is not a member.
     pub(crate) implies_membership: bool,
+    /// That of its schema, which `FT.ALTER` can extend.
+    pub field_count: usize,
     ranges: Vec<RangeClause>,
     pub(crate) scored_terms: Option<Box<ScoredTerms>>,
     /// What `exclude_expired` has excluded.
@@ -165,6 +167,7 @@ impl CompiledFilter {
         Ok(Self {
             implies_membership: root.implies_membership(),
             root,
+            field_count: definition.fields.len(),
             ranges: compiler.ranges,
             scored_terms: compiler.scored_terms,
             expiry_condition: None,
@@ -232,6 +235,7 @@ impl CompiledFilter {
         Self {
             implies_membership: root.implies_membership(),
             root,
+            field_count: self.field_count,
             ranges: Vec::new(),
             scored_terms: None,
             expiry_condition: None,
@@ -303,6 +307,13 @@ pub fn find_field_index(
         .fields
         .iter()
         .position(|field| field.attribute == attribute);
+    if field_index.is_some_and(|index| definition.fields[index].options.is_pending) {
+        return Err(CommandError::LoadingData(format!(
+            "field {} of index {} is being built over existing keys",
+            quote_bytes(attribute),
+            quote_bytes(&definition.name)
+        )));
+    }
     field_index.ok_or_else(|| {
         CommandError::Invalid(format!(
             "unknown field {} in index {}",

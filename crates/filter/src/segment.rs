@@ -27,6 +27,8 @@ pub(crate) const PREFETCH_DISTANCE: usize = 8;
 /// The memory of one field of an empty segment.
 pub(crate) const FIELD_BYTES: usize = size_of::<(
     RwLock<FieldIndex>,
+    // The `Arc` and its counts.
+    [usize; 3],
     OnceLock<SharedColumn>,
     Mutex<RowCacheReference>,
 )>();
@@ -64,6 +66,10 @@ pub trait DocumentFields {
         None
     }
 
+    fn get_schema_version(&self) -> vecgraft_model::SchemaVersion {
+        0
+    }
+
     /// Starts loading the document into the CPU cache.
     fn prefetch_fields(&self) {}
 }
@@ -98,6 +104,7 @@ pub(crate) enum FieldIndex {
 }
 
 /// The column of a field, once it covers the whole segment.
+#[derive(Clone)]
 pub(crate) enum SharedColumn {
     Keys(Arc<[AtomicU64]>),
     Fingerprints(Arc<[AtomicU16]>),
@@ -162,7 +169,7 @@ impl FieldIndex {
 pub struct Segment {
     pub(crate) first_row: u32,
     /// Parallel to the schema's fields, then a NUMERIC index of the expiry times, the keys and the members.
-    pub(crate) fields: Box<[RwLock<FieldIndex>]>,
+    pub(crate) fields: Box<[Arc<RwLock<FieldIndex>>]>,
     /// Parallel to `fields`.
     pub(crate) columns: Box<[OnceLock<SharedColumn>]>,
     /// Parallel to `fields`.
@@ -179,7 +186,7 @@ impl Segment {
             first_row: segment_index as u32 * SEGMENT_ROW_COUNT,
             columns: fields.iter().map(share_column).collect(),
             row_caches: fields.iter().map(|_| Mutex::default()).collect(),
-            fields: fields.into_iter().map(RwLock::new).collect(),
+            fields: fields.into_iter().map(RwLock::new).map(Arc::new).collect(),
             contested_rows: Vec::new(),
         }
     }
@@ -225,9 +232,13 @@ impl Segment {
     }
 
     pub(crate) fn get_memory_bytes(&self) -> usize {
-        let count_bytes =
-            |field: &RwLock<FieldIndex>| FIELD_BYTES + field.read().get_memory_bytes();
-        size_of::<Self>() + self.fields.iter().map(count_bytes).sum::<usize>()
+        size_of::<Self>() + self.count_field_bytes(0..self.fields.len())
+    }
+
+    pub(crate) fn count_field_bytes(&self, field_indexes: std::ops::Range<usize>) -> usize {
+        (self.fields[field_indexes].iter())
+            .map(|field| FIELD_BYTES + field.read().get_memory_bytes())
+            .sum()
     }
 }
 

@@ -149,7 +149,7 @@ impl ValueBounds {
 pub struct KeyEncoder<'a>(&'a [u8]);
 
 impl<'a> KeyEncoder<'a> {
-    /// Returns `None` if the index has no field to sort by, and so no bounds.
+    /// Returns `None` if the index has no bounds, because it was created without a field to sort by.
     pub fn new(definition: &'a IndexDefinition) -> Option<Self> {
         let prefixes = definition.prefixes.iter().map(|prefix| &prefix[..]);
         let common_prefix = prefixes.reduce(|left, right| {
@@ -157,7 +157,9 @@ impl<'a> KeyEncoder<'a> {
             &left[..pairs.take_while(|(left, right)| left == right).count()]
         });
         (definition.fields.iter())
-            .any(|field| !matches!(field.kind, FieldKind::Vector(_)))
+            .any(|field| {
+                !matches!(field.kind, FieldKind::Vector(_)) && field.options.schema_version == 0
+            })
             .then(|| Self(common_prefix.unwrap_or_default()))
     }
 

@@ -3,6 +3,7 @@
 //! A task changes one field of one segment. It compares, parses and splits the values without a lock,
 //! and takes the field's lock for a bounded number of edits, and not at all if no value changes.
 
+use crate::added_fields::get_indexed_value;
 use crate::analyzer::StopWords;
 use crate::field_types::parse_field_number;
 use crate::index::FilterIndex;
@@ -111,7 +112,7 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
         match definition.kind {
             FieldKind::Tag { .. } | FieldKind::Text => self.update_terms(definition),
             FieldKind::Numeric | FieldKind::Geo => {
-                let changes = self.list_changes(|document| document.get_value(identifier));
+                let changes = self.list_changes(|document| get_indexed_value(document, definition));
                 self.update_numbers(changes, |value| parse_field_number(&definition.kind, value));
             }
             FieldKind::Vector(_) if self.index.required_field_index == Some(self.field_index) => {}
@@ -240,7 +241,7 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
         let max_edit_count = self.policy.get_max_edit_count();
         let (options, mut stop_words) = (&self.index.definition.options, None);
         for (row, old_value, new_value) in
-            self.list_changes(|document| document.get_value(&definition.identifier))
+            self.list_changes(|document| get_indexed_value(document, definition))
         {
             for (value, is_insert) in [(old_value, false), (new_value, true)] {
                 let Some(value) = value else { continue };

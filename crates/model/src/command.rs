@@ -161,6 +161,11 @@ pub enum WriteCommand {
     },
     FlushAll,
     CreateIndex(Box<IndexDefinition>),
+    /// `FT.ALTER … SCHEMA ADD`. No field is a vector.
+    AddFields {
+        index_name: Bytes,
+        fields: Vec<crate::FieldDefinition>,
+    },
     DropIndex {
         index_name: Bytes,
         deletes_documents: bool,
@@ -210,6 +215,7 @@ impl WriteCommand {
             CheckUnchanged(_)
             | FlushAll
             | CreateIndex(_)
+            | AddFields { .. }
             | DropIndex { .. }
             | SetAlias { .. }
             | DeleteAlias { .. } => &[],

@@ -11,6 +11,9 @@ pub const MAX_PREFIX_COUNT: usize = 256;
 pub const MAX_NAME_BYTES: usize = 1024;
 pub const DEFAULT_TARGET_RECALL: f32 = 0.97;
 
+/// Increases with each `FT.ALTER` of any index.
+pub type SchemaVersion = u32;
+
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub enum Metric {
     /// Squared Euclidean distance.
@@ -148,6 +151,10 @@ pub struct FieldOptions {
     pub indexes_empty: bool,
     /// `UNF`.
     pub is_unnormalized: bool,
+    /// That of the `FT.ALTER` that added the field, or 0.
+    pub schema_version: SchemaVersion,
+    /// Whether older documents have yet to join the index of an added field. No query can use it then.
+    pub is_pending: bool,
 }
 
 /// Like [`FieldOptions`], for an index.
@@ -181,9 +188,9 @@ pub struct FieldDefinition {
 }
 
 impl FieldDefinition {
-    /// Returns whether a word without a field name is searched for in this TEXT field.
+    /// Returns whether a condition on the field can match.
     pub fn is_searchable(&self) -> bool {
-        !self.options.is_unindexed
+        !self.options.is_unindexed && !self.options.is_pending
     }
 }
 

@@ -53,7 +53,12 @@ impl BatchPlan<'_> {
         {
             return Err(CommandError::DuplicateIndex);
         }
-        check_definition(&self.overlay.catalog, definition)?;
+        check_limit(
+            "index count",
+            self.overlay.catalog.indexes.len() + 1,
+            MAX_INDEX_COUNT,
+        )?;
+        check_definition(&self.overlay.catalog, definition, &definition.fields)?;
         let catalog = self.edit_catalog();
         catalog.version += 1;
         let create_table = |field: &FieldDefinition| {
@@ -76,6 +81,31 @@ impl BatchPlan<'_> {
             definition: Arc::new(definition.clone()),
             table_ids,
         });
+        Ok(Reply::OK)
+    }
+
+    /// The graphs and their tables stay as they are.
+    pub(crate) fn add_fields(
+        &mut self,
+        index_name: &[u8],
+        fields: &[FieldDefinition],
+    ) -> Result<Reply, CommandError> {
+        let catalog = &self.overlay.catalog;
+        let index_number = catalog.find_index_number(index_name)?;
+        let mut definition = IndexDefinition::clone(&catalog.indexes[index_number].definition);
+        let schema_version = catalog.schema_version + 1;
+        definition
+            .fields
+            .extend(fields.iter().cloned().map(|mut field| {
+                (field.options.schema_version, field.options.is_pending) = (schema_version, true);
+                field
+            }));
+        check_definition(catalog, &definition, fields)?;
+        let catalog = self.edit_catalog();
+        catalog.schema_version = schema_version;
+        let index = &mut catalog.indexes[index_number];
+        index.table_ids.resize(definition.fields.len(), None);
+        index.definition = Arc::new(definition);
         Ok(Reply::OK)
     }
 
@@ -165,12 +195,16 @@ fn check_limit(quantity: &str, value: usize, max_value: usize) -> Result<(), Com
     }
 }
 
-fn check_definition(catalog: &Catalog, definition: &IndexDefinition) -> Result<(), CommandError> {
+/// `new_fields` are those of `definition` that `catalog` lacks.
+fn check_definition(
+    catalog: &Catalog,
+    definition: &IndexDefinition,
+    new_fields: &[FieldDefinition],
+) -> Result<(), CommandError> {
     let fields = &definition.fields;
-    check_limit("index count", catalog.indexes.len() + 1, MAX_INDEX_COUNT)?;
     check_limit("field count", fields.len(), MAX_FIELD_COUNT)?;
     check_limit("prefix count", definition.prefixes.len(), MAX_PREFIX_COUNT)?;
-    let new_table_count = fields.iter().filter(|field| is_vector(field)).count();
+    let new_table_count = new_fields.iter().filter(|field| is_vector(field)).count();
     if new_table_count > 0 {
         let table_count = catalog.tables.len() + new_table_count;
         check_limit(

@@ -158,6 +158,8 @@ impl BatchPlan<'_> {
             ..Charge::default()
         };
         let mut document_bytes = DOCUMENT_OVERHEAD_BYTES + entry.key.len();
+        // A schema version takes no more than a key version.
+        document_bytes += KEY_VERSION_BYTES * usize::from(self.overlay.catalog.schema_version > 0);
         document_bytes += KEY_VERSION_BYTES * usize::from(entry.key_version > 0);
         let old_bytes = entry.stored.map_or(0, |old| old.get_bytes().len());
         let indexes = self.overlay.catalog.list_matching_indexes(entry.key);
@@ -252,12 +254,18 @@ impl BatchPlan<'_> {
         {
             charge.growth_bytes += self.estimate_first_row_bytes(filter_id, definitions);
         }
+        let stored_version = stored
+            .filter(|_| document.schema_version > 0)
+            .map_or(0, Document::get_schema_version);
+        let is_added = |field: &FieldDefinition| field.options.schema_version > stored_version;
         // A value that no command has replaced still borrows from the stored document.
         let stored_range = stored.map_or(&[][..], Document::get_bytes).as_ptr_range();
         for (field_index, definition) in definitions.iter().enumerate() {
             let Some(value) = (document.find_field(&definition.identifier))
                 .and_then(|field| field.value.as_deref())
-                .filter(|value| is_new_row || !stored_range.contains(&value.as_ptr()))
+                .filter(|value| {
+                    is_new_row || is_added(definition) || !stored_range.contains(&value.as_ptr())
+                })
             else {
                 continue;
             };

@@ -1,8 +1,8 @@
 //! Brings a document up to the current catalog version.
 
 use std::sync::Arc;
-use vecgraft_model::FieldKind;
-use vecgraft_state::catalog::{Catalog, IndexEntry};
+use vecgraft_model::{FieldDefinition, FieldKind};
+use vecgraft_state::catalog::Catalog;
 use vecgraft_state::decoded_document::DecodedDocument;
 use vecgraft_state::document::Exclusion;
 use vecgraft_state::overlay::Overlay;
@@ -26,6 +26,7 @@ pub fn conform_document(
     tables: &[Arc<Table>],
     writer: Writer,
 ) {
+    conform_schema_version(document, catalog, tables);
     if document.catalog_version == catalog.version && document.exclusions.is_empty() {
         return;
     }
@@ -42,11 +43,32 @@ pub fn conform_document(
                 index_id,
                 is_invalid: was_invalid,
             });
-        } else if !load_indexed_values(document, index, tables) {
+        } else if !load_indexed_values(document, &index.definition.fields, tables) {
             document.exclusions.push(Exclusion {
                 index_id,
                 is_invalid: true,
             });
+        }
+    }
+}
+
+/// Adds `document` to the fields that `FT.ALTER` has added since it was last written. An invalid value
+/// counts as missing, so that the document keeps its nodes.
+fn conform_schema_version(
+    document: &mut DecodedDocument,
+    catalog: &Catalog,
+    tables: &[Arc<Table>],
+) {
+    let old_version = std::mem::replace(&mut document.schema_version, catalog.schema_version);
+    if old_version < catalog.schema_version {
+        for index in catalog.list_matching_indexes(document.key) {
+            // Once a field is not pending, a member that it lacks has no such value.
+            for field in index
+                .list_pending_fields()
+                .filter(|field| field.options.schema_version > old_version)
+            {
+                load_indexed_values(document, std::slice::from_ref(field), tables);
+            }
         }
     }
 }
@@ -56,6 +78,12 @@ pub fn conform_document(
 pub fn conform_entries(overlay: &mut Overlay) {
     let catalog = &overlay.catalog;
     for entry in overlay.entries.iter_mut().filter(|entry| entry.is_written) {
+        if let Some(document) = &mut entry.current
+            && catalog.schema_version != overlay.state.catalog.schema_version
+        {
+            // The sweep decides by the stored document, which may lack a field that this batch has set.
+            conform_schema_version(document, catalog, &overlay.state.tables);
+        }
         let Some(document) = entry
             .current
             .as_mut()
@@ -71,22 +99,16 @@ pub fn conform_entries(overlay: &mut Overlay) {
     }
 }
 
-/// Loads the values that `index` reads, and returns whether all are valid.
+/// Loads the values of `fields`, and returns whether all are valid.
 fn load_indexed_values(
     document: &mut DecodedDocument,
-    index: &IndexEntry,
+    fields: &[FieldDefinition],
     tables: &[Arc<Table>],
 ) -> bool {
-    if document.needs_payload(
-        index
-            .definition
-            .fields
-            .iter()
-            .map(|own| &own.identifier[..]),
-    ) {
+    if document.needs_payload(fields.iter().map(|own| &own.identifier[..])) {
         document.load_payload();
     }
-    index.definition.fields.iter().all(|definition| {
+    fields.iter().all(|definition| {
         let Some(field_index) = document.find_field_index(&definition.identifier) else {
             return true;
         };

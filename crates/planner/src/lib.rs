@@ -320,7 +320,7 @@ impl Planner {
             let expiry_budget = batch.expire_keys(transactions)?;
             results = batch.execute_transactions(transactions)?;
             conform::conform_entries(&mut batch.overlay);
-            if batch.overlay.catalog.version > state.catalog.version {
+            if batch.changes_indexes() {
                 batch.update_all_estimates();
                 check_batch_bytes(batch.charge.record_bytes, results.len())?;
                 batch.check_new_indexes(&transactions[..results.len()])?;

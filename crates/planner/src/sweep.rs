@@ -1,7 +1,7 @@
 //! The background passes that make stored documents conform to the catalog.
 //!
 //! One pass deletes the documents of `FT.DROPINDEX … DD`, one empties the tables of dropped indexes
-//! (`dropped_tables`), and others backfill new indexes. Only those add documents to an index, and
+//! (`dropped_tables`), and others backfill new indexes and fields. Only those add documents to an index, and
 //! only they wait at a limit. They take turns, so a small index does not wait for a large one.
 //!
 //! Whether a document needs work follows from the document and the catalog alone, so the cursors are
@@ -35,6 +35,8 @@ pub struct Sweep {
     backfills: VecDeque<Backfill>,
     /// Whether a backfill precedes the other passes in the next step.
     is_backfill_first: bool,
+    /// That of the catalog when `backfills` began.
+    schema_version: vecgraft_model::SchemaVersion,
 }
 
 #[derive(Clone, Default)]
@@ -110,7 +112,7 @@ impl Sweep {
             || (catalog
                 .indexes
                 .iter()
-                .any(|index| catalog.needs_backfill(index))
+                .any(|index| catalog.needs_sweep(index))
                 && {
                     let mut sweep = self.clone();
                     sweep.update_backfills(catalog);
@@ -137,10 +139,15 @@ impl Sweep {
 
     /// Forgets the indexes that need no backfill any more, and adds the new ones.
     fn update_backfills(&mut self, catalog: &Catalog) {
+        if std::mem::replace(&mut self.schema_version, catalog.schema_version)
+            != catalog.schema_version
+        {
+            self.backfills.clear();
+        }
         let indexes = catalog
             .indexes
             .iter()
-            .filter(|index| catalog.needs_backfill(index));
+            .filter(|index| catalog.needs_sweep(index));
         let mut new_ids = BTreeSet::from_iter(indexes.map(|index| index.id));
         self.backfills.retain_mut(|backfill| {
             backfill.index_ids.retain(|id| new_ids.remove(id));
@@ -197,6 +204,16 @@ impl Backfill {
     }
 }
 
+/// Returns whether `document` may have a value for a pending field of `index`, and has not joined it.
+fn lacks_added_field(index: &vecgraft_state::catalog::IndexEntry, document: Document) -> bool {
+    index.list_pending_fields().any(|field| {
+        field.options.schema_version > document.get_schema_version()
+            && document.is_member(index.id)
+            && (document.may_have_in_payload(&field.identifier)
+                || document.find_field(&field.identifier).is_some())
+    })
+}
+
 fn identify_document(
     document: Document,
     catalog: &Catalog,
@@ -207,7 +224,8 @@ fn identify_document(
 
 /// Returns whether the payload of `document` may have a field of an index that it is to join.
 fn needs_payload_to_conform(document: Document, catalog: &Catalog) -> bool {
-    document.get_catalog_version() < catalog.version
+    (document.get_catalog_version() < catalog.version
+        || document.get_schema_version() < catalog.schema_version)
         && (catalog.list_matching_indexes(document.get_key()))
             .flat_map(|index| &index.definition.fields)
             .any(|field| document.may_have_in_payload(&field.identifier))
@@ -317,7 +335,8 @@ impl<'a> BatchPlan<'a> {
                 let (key, version) = (stored.get_key(), stored.get_catalog_version());
                 let mut needs_change = false;
                 for (index, has_work) in &mut indexes {
-                    if index.id.0 > version && index.has_prefix_of(key) {
+                    let is_new = index.id.0 > version && !index.definition.skips_initial_scan;
+                    if (is_new || lacks_added_field(index, stored)) && index.has_prefix_of(key) {
                         (needs_change, *has_work) = (true, true);
                     }
                 }

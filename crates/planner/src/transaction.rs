@@ -47,8 +47,7 @@ impl<'a> BatchPlan<'a> {
                 self.overlay.entries.len().saturating_sub(old_entry_count),
                 self.charge.text_bytes.saturating_sub(old_charge.text_bytes),
             );
-            let changes_indexes =
-                self.overlay.catalog.version != self.overlay.state.catalog.version;
+            let changes_indexes = self.changes_indexes();
             if index > 0 && has_large_transaction && changes_indexes {
                 return Err(PlanError::Limit {
                     fitting_count: index,
@@ -58,6 +57,12 @@ impl<'a> BatchPlan<'a> {
             results.push(result);
         }
         Ok(results)
+    }
+
+    /// Returns whether the batch has created, altered or dropped an index.
+    pub(crate) fn changes_indexes(&self) -> bool {
+        let (old, new) = (&self.overlay.state.catalog, &self.overlay.catalog);
+        (old.version, old.schema_version) != (new.version, new.schema_version)
     }
 
     /// Fails if the indexes that `transactions` create do not fit with the batch's new documents.
@@ -230,6 +235,7 @@ impl<'a> BatchPlan<'a> {
             WriteCommand::Persist { key } => Ok(self.clear_expiry(key)),
             WriteCommand::FlushAll => Ok(self.flush_all()),
             WriteCommand::CreateIndex(definition) => self.create_index(definition),
+            WriteCommand::AddFields { index_name, fields } => self.add_fields(index_name, fields),
             WriteCommand::DropIndex {
                 index_name,
                 deletes_documents,
@@ -259,6 +265,7 @@ fn adds_data(command: &DataCommand) -> bool {
                 | HashIncrement { .. }
                 | HashIncrementFloat { .. }
                 | CreateIndex(_)
+                | AddFields { .. }
         )
     )
 }

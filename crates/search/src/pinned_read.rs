@@ -465,7 +465,7 @@ fn copy_fields(
     let byte_count = FIELD_HEADER_BYTES + list_fields().map(count_bytes).sum::<usize>();
     charge_copy(byte_count)?;
     let mut bytes = Vec::with_capacity(byte_count);
-    let mut builder = DocumentBuilder::begin_document(&mut bytes, &[], 0, None, &[], 0);
+    let mut builder = DocumentBuilder::begin_document(&mut bytes, &[], (0, 0), None, &[], 0);
     if let Some(layout) = document.get_payload().filter(|_| !omits_fields) {
         builder.push_payload(layout.bytes);
     }

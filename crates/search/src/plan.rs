@@ -106,7 +106,14 @@ impl SearchPlan {
                 "index '{name}' is being built over existing keys: {percent}% done"
             ))));
         }
-        locate_index(&state, index.id)?;
+        if state.catalog.indexes[locate_index(&state, index.id)?]
+            .definition
+            .fields
+            .len()
+            != definition.fields.len()
+        {
+            return Err(ReadError::PinLost);
+        }
         // An expired document that was deleted since the position is excluded by the resolve step.
         let has_expired_members = match pinned_index {
             Some(pinned) => pinned.has_expired_members,
@@ -227,9 +234,13 @@ impl SearchPlan {
         Ok(self.slot_filters.get_or_init(|| filters.collect()))
     }
 
-    /// Finds the plan's index in a later state.
+    /// Finds the plan's index in a later state, unless `FT.ALTER` has renumbered its filter indexes' fields.
     pub fn find_index<'a>(&self, state: &'a State) -> Result<&'a IndexEntry, Interruption> {
-        Ok(&state.catalog.indexes[locate_index(state, self.index_id)?])
+        let index = &state.catalog.indexes[locate_index(state, self.index_id)?];
+        match index.definition.fields.len() == self.filter.field_count {
+            true => Ok(index),
+            false => Err(ReadError::PinLost.into()),
+        }
     }
 
     /// Returns the index in `clauses` of the distance that `name` refers to. The KNN clause wins.

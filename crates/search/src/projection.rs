@@ -84,7 +84,8 @@ impl Search<'_> {
         let mut unindexed_names = SmallVec::<[&[u8]; 8]>::new();
         for column in &columns {
             if let ColumnSource::HashField { identifier } = column.source
-                && (definition.fields.iter()).all(|field| field.identifier != identifier)
+                && (definition.fields.iter())
+                    .all(|field| field.identifier != identifier || field.options.is_pending)
             {
                 unindexed_names.push(identifier);
             }

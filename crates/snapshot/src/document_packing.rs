@@ -223,7 +223,7 @@ mod tests {
                 let mut builder = DocumentBuilder::begin_document(
                     &mut document,
                     b"key",
-                    1,
+                    (1, 0),
                     expiry,
                     &[],
                     index as u64,
@@ -271,7 +271,7 @@ mod tests {
             };
             let mut document = Vec::new();
             let mut builder =
-                DocumentBuilder::begin_document(&mut document, b"key", 1, None, &[], 0);
+                DocumentBuilder::begin_document(&mut document, b"key", (1, 0), None, &[], 0);
             builder.push_payload(&PayloadLayout::encode_layout(1, 7, &[run], &references));
             builder.push_vector_field(b"vector", &references);
             push_string(&mut chunk, &document);

@@ -268,7 +268,9 @@ impl Store {
 impl State {
     /// Returns whether the documents of `record` can be written under the current catalog.
     fn keeps_indexes(&self, record: &Record) -> bool {
-        (record.catalog.as_ref()).is_none_or(|new| new.version == self.catalog.version)
+        (record.catalog.as_ref()).is_none_or(|new| {
+            new.version == self.catalog.version && new.schema_version == self.catalog.schema_version
+        })
     }
 }
 

@@ -39,6 +39,7 @@ pub struct Catalog {
     pub expired_times: ExpiredTimes,
     /// The indexes above `swept_version` whose backfill is complete too. Sorted.
     pub backfilled_ids: Vec<IndexId>,
+    pub schema_version: SchemaVersion,
     /// The tables without an index that take new [payload](crate::payload), one for each slot size.
     pub payload_table_ids: Vec<TableId>,
     /// True until the sweep has passed the documents of formats 1 to 3, whose fields are all resident.
@@ -104,6 +105,11 @@ pub fn have_common_keys(first: &[Bytes], second: &[Bytes]) -> bool {
 }
 
 impl IndexEntry {
+    pub fn list_pending_fields(&self) -> impl Iterator<Item = &FieldDefinition> {
+        // They were added last.
+        (self.definition.fields.iter().rev()).take_while(|field| field.options.is_pending)
+    }
+
     #[inline]
     pub fn has_prefix_of(&self, key: &[u8]) -> bool {
         matches_prefixes(&self.definition.prefixes, key)
@@ -134,7 +140,7 @@ impl Catalog {
                 (self.list_matching_indexes(key)).filter(|index| !self.needs_backfill(index));
             let mut fields =
                 indexes.flat_map(|index| index.definition.fields.iter().zip(&index.table_ids));
-            match fields.find(|(field, _)| field.identifier == name) {
+            match fields.find(|(field, _)| field.identifier == name && !field.options.is_pending) {
                 Some((_, table_id)) => table_id.is_some(),
                 None => self.has_unindexed_tables(),
             }
@@ -177,9 +183,23 @@ impl Catalog {
             && self.backfilled_ids.binary_search(&index.id).is_err()
     }
 
+    /// Returns whether older documents have yet to join `index`, or one of its fields.
+    pub fn needs_sweep(&self, index: &IndexEntry) -> bool {
+        self.needs_backfill(index) || index.list_pending_fields().next().is_some()
+    }
+
     pub fn finish_backfills(&mut self, index_ids: &[IndexId]) {
         self.backfilled_ids.extend(index_ids);
         self.backfilled_ids.sort_unstable();
+        self.backfilled_ids.dedup();
+        for index in (self.indexes.iter_mut()).filter(|index| {
+            index_ids.contains(&index.id) && index.list_pending_fields().next().is_some()
+        }) {
+            let fields = &mut Arc::make_mut(&mut index.definition).fields;
+            fields
+                .iter_mut()
+                .for_each(|field| field.options.is_pending = false);
+        }
         let oldest_index = self.indexes.iter().find(|index| self.needs_backfill(index));
         self.swept_version = oldest_index.map_or(self.version, |index| index.id.0 - 1);
         self.backfilled_ids.retain(|id| {

@@ -44,6 +44,7 @@ pub fn estimate_list_bytes(document: Document) -> usize {
 pub struct DecodedDocument<'a> {
     pub key: &'a [u8],
     pub catalog_version: CatalogVersion,
+    pub schema_version: vecgraft_model::SchemaVersion,
     pub expiry_unix_ms: Option<u64>,
     pub exclusions: SmallVec<[Exclusion; 2]>,
     /// Call `recount_sizes` after changing a value here, and change no name.
@@ -105,6 +106,7 @@ impl<'a> DecodedDocument<'a> {
         Self {
             key,
             catalog_version: 0,
+            schema_version: 0,
             expiry_unix_ms: None,
             exclusions: SmallVec::new(),
             fields: SmallVec::new(),
@@ -119,6 +121,7 @@ impl<'a> DecodedDocument<'a> {
         Self {
             key: document.get_key(),
             catalog_version: document.get_catalog_version(),
+            schema_version: document.get_schema_version(),
             expiry_unix_ms: document.get_expiry_unix_ms(),
             exclusions: document.get_exclusions().collect(),
             fields,

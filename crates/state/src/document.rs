@@ -4,7 +4,8 @@
 //! ```text
 //! document  = string(key) varint(catalog_version << 2 | has_extension << 1 | has_expiry)
 //!             [u64 expiry_unix_ms] [extension] [payload] field*
-//! extension = varint(exclusion_count << 2 | has_key_version) exclusion* [varint(key_version)]
+//! extension = varint(exclusion_count << 2 | has_schema_version << 1 | has_key_version) exclusion*
+//!             [varint(key_version)] [varint(schema_version)]
 //! exclusion = u32 (index_id << 1 | is_invalid)
 //! field     = string(name) varint(byte_count << 1 | is_vector) content
 //! content   = the value, or if is_vector: (varint(table_id) u32 node_id)+
@@ -24,7 +25,7 @@ use crate::catalog::{CatalogVersion, IndexId};
 use crate::payload::PayloadLayout;
 use crate::varint::*;
 use smallvec::SmallVec;
-use vecgraft_model::{KeyVersion, NodeId, TableId};
+use vecgraft_model::{KeyVersion, NodeId, SchemaVersion, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Limit of the format. The limit on writes is far lower.
@@ -140,6 +141,7 @@ struct Header<'a> {
     catalog_version: CatalogVersion,
     expiry_unix_ms: Option<u64>,
     exclusions: &'a [[u8; 4]],
+    schema_version: SchemaVersion,
     key_version: KeyVersion,
     fields: Fields<'a>,
 }
@@ -184,6 +186,13 @@ impl<'a> Document<'a> {
     #[inline]
     pub fn get_key(self) -> &'a [u8] {
         take_string(&mut { self.0 }).expect("document bytes must be valid")
+    }
+
+    /// Returns the version up to which the fields that `FT.ALTER` has added index the document. Unlike
+    /// the catalog version, a patch can raise it.
+    #[inline]
+    pub fn get_schema_version(self) -> SchemaVersion {
+        self.get_header().schema_version
     }
 
     /// Returns the catalog version under which the document was last written.
@@ -313,20 +322,22 @@ impl<'a> Document<'a> {
             0 => None,
             _ => Some(u64::from_le_bytes(take_array(input)?)),
         };
-        let (mut exclusions, mut key_version) = (&[][..], 0);
+        let (mut exclusions, mut key_version, mut schema_version) = (&[][..], 0, 0);
         if flags & 2 != 0 {
             let extension = take_varint(input)?;
             exclusions = take_bytes(input, extension & !3)?;
-            key_version = match extension & 3 {
-                0 => 0,
-                1 => take_varint(input)?,
-                _ => return None,
-            };
+            if extension & 1 != 0 {
+                key_version = take_varint(input)?;
+            }
+            if extension & 2 != 0 {
+                schema_version = take_varint(input)?.try_into().ok()?;
+            }
         }
         Some(Header {
             catalog_version: (flags >> 2).try_into().ok()?,
             expiry_unix_ms,
             exclusions: exclusions.as_chunks().0,
+            schema_version,
             key_version,
             fields: Fields(input),
         })
@@ -342,13 +353,15 @@ impl<'a> DocumentBuilder<'a> {
     pub fn begin_document(
         output: &'a mut Vec<u8>,
         key: &[u8],
-        catalog_version: CatalogVersion,
+        (catalog_version, schema_version): (CatalogVersion, SchemaVersion),
         expiry_unix_ms: Option<u64>,
         exclusions: &[Exclusion],
         key_version: KeyVersion,
     ) -> Self {
         push_string(output, key);
-        let extension = (exclusions.len() as u64) << 2 | u64::from(key_version > 0);
+        let extension = (exclusions.len() as u64) << 2
+            | u64::from(schema_version > 0) << 1
+            | u64::from(key_version > 0);
         let flags = u64::from(extension > 0) << 1 | u64::from(expiry_unix_ms.is_some());
         push_varint(output, u64::from(catalog_version) << 2 | flags);
         if let Some(expiry_unix_ms) = expiry_unix_ms {
@@ -363,6 +376,9 @@ impl<'a> DocumentBuilder<'a> {
         }
         if key_version > 0 {
             push_varint(output, key_version);
+        }
+        if schema_version > 0 {
+            push_varint(output, schema_version.into());
         }
         Self { output }
     }

@@ -80,7 +80,7 @@ pub fn describe_index(overlay: &Overlay, index_name: &[u8]) -> Result<IndexInfo,
     Ok(IndexInfo {
         definition: (*index.definition).clone(),
         document_count: overlay.count_documents(|membership| membership.contains_index(index.id)),
-        backfill_progress: (!catalog.is_index_ready(index))
+        backfill_progress: (!catalog.is_index_ready(index) || catalog.needs_sweep(index))
             .then_some(f64::from(state.sweep_percent) / 100.0),
         indexing_failure_count: overlay
             .count_documents(|membership| membership.is_invalid_for(index.id)),

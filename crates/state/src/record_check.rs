@@ -2,13 +2,14 @@
 //! out of bounds or allocate more than in proportion to its size.
 
 use crate::apply::ApplyError;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, IndexEntry};
 use crate::document::{Document, VectorReference};
 use crate::record::Record;
 use crate::table::{Table, find_table};
 use std::num::Wrapping;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
-use vecgraft_model::{Cursor, LogIndex, NodeId, TableId};
+use vecgraft_model::{Cursor, IndexDefinition, LogIndex, NodeId, SchemaVersion, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAX_POSITION: u64 = (1 << 53) - 1;
@@ -30,6 +31,30 @@ pub fn compare_digest(
     }
 }
 
+/// Returns whether `new` differs from `old` only by fields of `schema_versions`, and by the end of a backfill.
+fn is_altered_index(
+    old: &IndexEntry,
+    new: &IndexEntry,
+    schema_versions: RangeInclusive<SchemaVersion>,
+) -> bool {
+    let (mut definition, field_count) = (
+        IndexDefinition::clone(&new.definition),
+        old.definition.fields.len(),
+    );
+    let mut added_fields = definition
+        .fields
+        .drain(field_count.min(definition.fields.len())..);
+    let are_new = added_fields.all(|field| schema_versions.contains(&field.options.schema_version));
+    drop(added_fields);
+    for (field, old_field) in definition.fields.iter_mut().zip(&old.definition.fields) {
+        field.options.is_pending |= old_field.options.is_pending;
+    }
+    let added_table_ids = new.table_ids.strip_prefix(&old.table_ids[..]);
+    are_new
+        && definition == *old.definition
+        && added_table_ids.is_some_and(|ids| ids.iter().all(Option::is_none))
+}
+
 /// Checks the position and the change of catalog.
 pub(crate) fn check_header(record: &Record, cursor: &Cursor, old: &Catalog) -> Result<(), String> {
     if !(cursor.position.0 + 1..=MAX_POSITION).contains(&record.position.0) {
@@ -41,8 +66,15 @@ pub(crate) fn check_header(record: &Record, cursor: &Cursor, old: &Catalog) -> R
     let Some(new) = &record.catalog else {
         return Ok(());
     };
+    let keeps_index = |index: &IndexEntry| {
+        let old_index = old.indexes.iter().find(|own| own.id == index.id);
+        old_index.is_some_and(|own| {
+            own == index
+                || is_altered_index(own, index, old.schema_version + 1..=new.schema_version)
+        })
+    };
     let keeps_indexes =
-        (new.indexes.iter()).all(|index| index.id.0 > old.version || old.indexes.contains(index));
+        (new.indexes.iter()).all(|index| index.id.0 > old.version || keeps_index(index));
     let keeps_tables = new
         .tables
         .iter()

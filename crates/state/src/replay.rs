@@ -200,6 +200,9 @@ impl State {
         }
         let catalog = record.catalog.as_ref().unwrap_or(&self.catalog).clone();
         let dropped_filters = self.keyspace.set_catalog(&self.catalog, &catalog);
+        if self.may_be_torn && catalog.schema_version > self.catalog.schema_version {
+            (self.keyspace).index_later_documents(&catalog, self.catalog.schema_version);
+        }
         let dropped_graphs: Vec<_> = (catalog.tables.iter().zip(tables))
             .filter(|(entry, table)| !entry.is_indexed && table.graph.load().is_some())
             .map(|(_, table)| table.graph.swap(None))

@@ -72,6 +72,7 @@ impl From<Catalog> for catalog::Catalog {
             graph_epoch: old.graph_epoch,
             lineage: old.lineage,
             expired_times: Default::default(),
+            schema_version: 0,
             backfilled_ids: Vec::new(),
             payload_table_ids: Vec::new(),
             has_resident_payload: true,

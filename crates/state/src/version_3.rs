@@ -63,6 +63,7 @@ impl From<Catalog> for catalog::Catalog {
             graph_epoch: prefix.graph_epoch,
             lineage: prefix.lineage,
             expired_times: old.expired_times,
+            schema_version: 0,
             backfilled_ids: old.backfilled_ids,
             payload_table_ids: Vec::new(),
             has_resident_payload: true,

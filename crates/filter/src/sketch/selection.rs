@@ -40,6 +40,12 @@ struct ValueSet {
 
 impl Sketches {
     pub fn convert_filter(&self, filter: &CompiledFilter) -> SketchFilter {
+        // The index of a field that was added meanwhile means the expiry time in `filter`.
+        let is_known = |column: &&Arc<SketchColumn>| column.field_index < filter.field_count;
+        if !self.columns.iter().all(|column| is_known(&column)) {
+            let columns = self.columns.iter().filter(is_known).cloned().collect();
+            return Self { columns }.convert_filter(filter);
+        }
         let mut condition = self.convert_predicate(&filter.root, false);
         condition.prepare_lookups();
         SketchFilter(condition)

@@ -120,8 +120,13 @@ impl SketchWriter {
             self.replacement = Some(replacement);
             return false;
         }
-        self.write_counts[replacement.column_index] = NO_WRITES;
-        self.sketches.columns[replacement.column_index] = Arc::new(replacement.column);
+        let (column_index, columns) = (replacement.column_index, &mut self.sketches.columns);
+        columns.splice(
+            column_index..columns.len().min(column_index + 1),
+            [Arc::new(replacement.column)],
+        );
+        self.write_counts.resize(columns.len(), NO_WRITES);
+        self.write_counts[column_index] = NO_WRITES;
         true
     }
 
@@ -130,6 +135,15 @@ impl SketchWriter {
         index: &FilterIndex,
         layout: &impl EntryLayout,
     ) -> Option<Replacement> {
+        // A field that `FT.ALTER` has added gets its first column in the same steps.
+        let column_count = self.sketches.columns.len();
+        if let Some(field_index) = list_sketched_fields(&index.definition).nth(column_count) {
+            return Some(Replacement {
+                column_index: column_count,
+                column: SketchColumn::new(index, layout, field_index),
+                filled_page_count: 0,
+            });
+        }
         let compute_load = |counts: &WriteCounts| {
             counts
                 .total

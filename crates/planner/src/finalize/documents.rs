@@ -122,7 +122,7 @@ fn encode_document(
             DocumentBuilder::begin_document(
                 output,
                 entry.key,
-                0,
+                (0, 0),
                 Some(tombstone_expiry),
                 &[],
                 entry.key_version,
@@ -133,7 +133,7 @@ fn encode_document(
     let mut builder = DocumentBuilder::begin_document(
         output,
         entry.key,
-        document.catalog_version,
+        (document.catalog_version, document.schema_version),
         document.expiry_unix_ms,
         &document.exclusions,
         entry.key_version,

@@ -1,4 +1,4 @@
-//! Parses `FT.CREATE`.
+//! Parses `FT.CREATE` and `FT.ALTER`.
 
 use super::arguments::{Arguments, check_unreserved, create_unsupported_error, create_value_error};
 use bytes::Bytes;
@@ -45,6 +45,37 @@ pub(super) fn parse_index_definition(
         definition.fields.push(field);
     }
     Ok(definition)
+}
+
+pub(super) fn parse_alter_index(
+    arguments: &mut Arguments,
+) -> Result<vecgraft_model::WriteCommand, CommandError> {
+    let (index_name, mut fields) = (arguments.take_bytes("index")?, Vec::new());
+    if arguments.skip_keyword("SKIPINITIALSCAN") {
+        return Err(create_unsupported_error("FT.ALTER option SKIPINITIALSCAN"));
+    }
+    for expected in ["SCHEMA", "ADD"] {
+        let keyword = arguments.take_keyword(expected)?;
+        if &*keyword != expected {
+            return Err(create_value_error(
+                "FT.ALTER keyword",
+                keyword.original,
+                expected,
+            ));
+        }
+    }
+    while fields.is_empty() || !arguments.is_empty() && fields.len() <= MAX_FIELD_COUNT {
+        let field = parse_field(arguments)?;
+        if matches!(field.kind, FieldKind::Vector(_)) {
+            return Err(CommandError::Invalid(
+                "adding a VECTOR field is not supported: create a second index and use FT.ALIASUPDATE".into(),
+            ));
+        }
+        fields.push(field);
+    }
+    // The planner refuses too many fields.
+    arguments.take_rest();
+    Ok(vecgraft_model::WriteCommand::AddFields { index_name, fields })
 }
 
 /// Parses the options up to and including `SCHEMA`.

@@ -99,6 +99,7 @@ static COMMANDS: &[CommandSpec] = {
         Spec("FLUSHALL",       ReadWrite, Keyspace,      Write(data::parse_flush_all)),
         Spec("FLUSHDB",        ReadWrite, Keyspace,      Write(data::parse_flush_all)),
         Spec("FT.CREATE",      ReadWrite, Catalog,       Write(data::parse_create_index)),
+        Spec("FT.ALTER",       ReadWrite, Catalog,       Write(super::create_index::parse_alter_index)),
         Spec("FT.DROPINDEX",   ReadWrite, Keyspace,      Write(data::parse_drop_index)),
         Spec("FT.ALIASADD",    ReadWrite, Catalog,       Write(|arguments| data::parse_set_alias(arguments, false))),
         Spec("FT.ALIASUPDATE", ReadWrite, Catalog,       Write(|arguments| data::parse_set_alias(arguments, true))),

@@ -23,9 +23,6 @@ pub(super) fn create_unknown_command_error(name: &Keyword) -> CommandError {
         }
         "SYNC" | "PSYNC" | "REPLCONF" => "Redis replication is not supported; use --replica-of",
         "ACL" => "users are not supported; use --password-file",
-        "FT.ALTER" => {
-            "changing a schema is not supported; create a second index and use FT.ALIASUPDATE"
-        }
         name if name.starts_with("JSON.") => {
             "JSON documents are not supported; every key holds a hash"
         }

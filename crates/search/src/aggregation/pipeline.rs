@@ -114,6 +114,14 @@ impl<'a> PipelineRun<'a> {
         properties
             .inputs
             .retain(|input| input.is_used || !has_groups);
+        for input in properties
+            .inputs
+            .iter()
+            .filter(|input| input.field_index.is_some())
+        {
+            // It fails for a field whose column is incomplete.
+            vecgraft_filter::find_field_index(definition, &input.source_name)?;
+        }
         let loads_all_fields = pipeline.loads_all_fields && !has_groups;
         Ok(Self {
             definition,

@@ -252,8 +252,7 @@ impl Batch<'_, '_> {
             Cells::Numbers(numbers) => {
                 numbers.clear();
                 if let Some(filter) = filter {
-                    (filter.read_field(field_index))
-                        .visit_keys(rows, |key| numbers.push(convert_key(key)));
+                    filter.read_field(field_index).append_numbers(rows, numbers);
                 }
                 numbers.resize(rows.len(), f64::NAN);
                 let indexes = self.list_changed_indexes()?;

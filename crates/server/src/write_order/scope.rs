@@ -30,7 +30,11 @@ impl WriteScope {
                     deletes_documents: true,
                     ..
                 } => return Self::AllKeys,
-                CreateIndex(_) | DropIndex { .. } | SetAlias { .. } | DeleteAlias { .. } => {
+                CreateIndex(_)
+                | AddFields { .. }
+                | DropIndex { .. }
+                | SetAlias { .. }
+                | DeleteAlias { .. } => {
                     hashes.push(CATALOG_HASH);
                     continue;
                 }

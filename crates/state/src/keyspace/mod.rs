@@ -1,5 +1,6 @@
 //! All documents of a store, partitioned by key hash into shards and their stripes.
 
+mod added_fields;
 mod arena;
 mod counts;
 mod document_table;
@@ -76,6 +77,11 @@ impl DocumentFields for Document<'_> {
     }
 
     #[inline]
+    fn get_schema_version(&self) -> vecgraft_model::SchemaVersion {
+        Document::get_schema_version(*self)
+    }
+
+    #[inline]
     fn prefetch_fields(&self) {
         let bytes = self.get_bytes();
         prefetch_bytes(bytes.as_ptr(), bytes.len().min(PREFETCHED_DOCUMENT_BYTES));
@@ -117,6 +123,9 @@ impl Keyspace {
             for stripe in &mut self.stripes {
                 dropped_filters.extend(stripe.remove_indexes(catalog, &removed_ids));
             }
+        }
+        if old_catalog.schema_version != catalog.schema_version {
+            self.add_fields(catalog);
         }
         if old_catalog.expired_times != catalog.expired_times {
             for stripe in &mut self.stripes {

@@ -134,6 +134,9 @@ fn take_fields<'a>(fields: &mut &'a [u8], field_count: u64) -> Option<&'a [u8]> 
     Some(&start[..start.len() - fields.len()])
 }
 
+/// A comparison looks this far ahead to tell an inserted field from a replaced one.
+const MAX_LOOKAHEAD_FIELD_COUNT: usize = 8;
+
 /// Returns the edits and the fields that they insert, in linear time. They are minimal for what
 /// commands do: replace a value, append a field, and remove one or move the last into its position.
 fn compare_fields<'a>(
@@ -144,14 +147,33 @@ fn compare_fields<'a>(
     let mut edit = Edit::default();
     let has_equal_name =
         |mut old: &[u8], mut new: &[u8]| take_string(&mut old) == take_string(&mut new);
-    while let Some(old_field) = take_fields(&mut old_fields, 1) {
+    let is_name_near = |field: &[u8], mut fields: &[u8]| {
+        let mut near_fields =
+            from_fn(|| take_fields(&mut fields, 1)).take(MAX_LOOKAHEAD_FIELD_COUNT);
+        near_fields.any(|own| has_equal_name(field, own))
+    };
+    loop {
+        let unconsumed_fields = old_fields;
+        let Some(old_field) = take_fields(&mut old_fields, 1) else {
+            break;
+        };
         let mut later_fields = new_fields;
         let new_field = take_fields(&mut later_fields, 1);
         if new_field == Some(old_field) {
-            if edit.removed_count > 0 {
+            if edit.removed_count + edit.inserted_count > 0 {
                 edits.push(std::mem::take(&mut edit));
             }
             (edit.kept_count, new_fields) = (edit.kept_count + 1, later_fields);
+            continue;
+        }
+        // A field that leaves the payload returns to its position among the others.
+        if let Some(new_field) = new_field
+            && !is_name_near(new_field, unconsumed_fields)
+            && is_name_near(old_field, later_fields)
+        {
+            inserted_fields.push(new_field);
+            (edit.inserted_count, new_fields, old_fields) =
+                (edit.inserted_count + 1, later_fields, unconsumed_fields);
             continue;
         }
         edit.removed_count += 1;
@@ -181,7 +203,7 @@ mod tests {
     fn encode_document(catalog_version: u32, names: &str, value_bytes: usize) -> Vec<u8> {
         let mut bytes = Vec::new();
         let mut builder =
-            DocumentBuilder::begin_document(&mut bytes, b"key", catalog_version, None, &[], 0);
+            DocumentBuilder::begin_document(&mut bytes, b"key", (catalog_version, 0), None, &[], 0);
         for name in names.bytes() {
             builder.push_inline_field(&[name.to_ascii_lowercase()], &vec![name; value_bytes]);
         }
@@ -211,6 +233,7 @@ mod tests {
             ("acdeb", 1),
             ("aecd", 1),
             ("aCefb", 3),
+            ("afgbcde", 2),
         ];
         for (names, expected_count) in cases {
             let field_count = count_patched_fields(&old, &encode_document(1, names, 100));

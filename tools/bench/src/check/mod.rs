@@ -96,6 +96,7 @@ pub struct Report {
     /// Pairs of answers to one request from different idle nodes.
     pub answer_comparison_count: u64,
     pub alias_probes: ProbeCounts,
+    pub added_field_probes: ProbeCounts,
     pub transaction_probes: ProbeCounts,
     pub expiry_probes: ProbeCounts,
     /// Reads of expiry probes at positions where the keys had to be absent.
@@ -156,6 +157,7 @@ impl Report {
     fn get_probe_counts(&mut self, probe: Probe) -> &mut ProbeCounts {
         match probe {
             Probe::Alias => &mut self.alias_probes,
+            Probe::AddedField => &mut self.added_field_probes,
             Probe::Transaction { .. } => &mut self.transaction_probes,
             Probe::Expiry { .. } => &mut self.expiry_probes,
         }

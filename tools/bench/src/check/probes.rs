@@ -67,7 +67,7 @@ pub fn check_probes(
 fn get_promise(probe: Probe) -> Promise {
     match probe {
         Probe::Expiry { .. } => Promise::P1,
-        Probe::Transaction { .. } => Promise::P2,
+        Probe::Transaction { .. } | Probe::AddedField => Promise::P2,
         Probe::Alias => Promise::P3,
     }
 }

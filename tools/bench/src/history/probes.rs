@@ -13,6 +13,8 @@ pub enum Probe {
     Transaction { group: u32 },
     /// The value is the number of keys in a group that is written once, with one deadline.
     Expiry { group: u32 },
+    /// The value is the version of some documents, as the fields that `FT.ALTER` has added find them.
+    AddedField,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

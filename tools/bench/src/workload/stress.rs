@@ -48,6 +48,9 @@ pub struct StressOptions {
     /// Size of five documents that some transactions change together; from 54m on they are refused
     #[arg(long, default_value = "100k", value_parser = crate::parse_count)]
     pub large_document_bytes: u32,
+    /// Also runs the probe of FT.ALTER, whose backfills scan all keys
+    #[arg(long)]
+    pub alter_probe: bool,
 }
 
 pub struct StressLoad {
@@ -89,6 +92,7 @@ impl StressLoad {
             &recording.cluster,
             recording.shared.seed,
             options.large_document_bytes as usize,
+            options.alter_probe,
             REPLY_TIMEOUT,
         )?;
         other_tasks.push(start_monitors(&recording.cluster, 0..node_count));

@@ -1,8 +1,9 @@
-//! Clients for aliases, large transactions and expiry deadlines.
+//! Clients for aliases, added fields, large transactions and expiry deadlines.
 //!
 //! Invariant: their keys start with `probe:`, and exist only between `create_probes` and
 //! `remove_probes`, so an audit does not see them.
 
+mod added_fields;
 mod aliases;
 mod expiry;
 mod transactions;
@@ -50,10 +51,11 @@ pub fn start_probes(
     cluster: &Arc<Cluster>,
     seed: u64,
     large_document_bytes: usize,
+    adds_fields: bool,
     timeout: Duration,
 ) -> Result<Vec<Task>> {
     let starter = Starter {
-        min_position: create_probes(cluster, large_document_bytes)
+        min_position: create_probes(cluster, large_document_bytes, adds_fields)
             .context("cannot create the probe indexes")?,
         cluster,
         seed,
@@ -62,17 +64,21 @@ pub fn start_probes(
     let mut tasks = starter.start_workload(aliases::Aliases);
     tasks.extend(starter.start_workload(transactions::Transactions));
     tasks.extend(starter.start_workload(expiry::Expiry::default()));
+    if adds_fields {
+        tasks.extend(starter.start_workload(added_fields::AddedFields::default()));
+    }
     Ok(tasks)
 }
 
 /// Returns a position at which the probes have their initial values.
-fn create_probes(cluster: &Cluster, large_document_bytes: usize) -> Result<u64> {
+fn create_probes(cluster: &Cluster, large_document_bytes: usize, adds_fields: bool) -> Result<u64> {
     remove_probes(cluster)?;
     let mut connection = cluster.connect_node(cluster.get_primary())?;
     let create_index = format!("FT.CREATE {INDEX_NAME} PREFIX 1 probe: {SCHEMA}");
     let mut position = 0;
     let commands = std::iter::once(create_index)
         .chain(aliases::list_setup_commands())
+        .chain(added_fields::list_setup_commands().filter(|_| adds_fields))
         .chain(transactions::list_setup_commands(large_document_bytes));
     for command in commands {
         position = call_with_position(&mut connection, &command)?;
@@ -183,7 +189,12 @@ impl<W: Workload> Client for ProbeReader<W> {
         (probe, command_count): Self::Request,
         reply: &Reply,
     ) -> Result<Option<EventKind>> {
-        if has_transient_error(reply).with_context(|| format!("read of {probe:?}"))? {
+        // The node may not have the `FT.ALTER` yet, or that was not applied.
+        let lacks_field = probe == Probe::AddedField
+            && (reply.find_error()).is_some_and(|message| message.starts_with("ERR unknown field"));
+        if lacks_field
+            || has_transient_error(reply).with_context(|| format!("read of {probe:?}"))?
+        {
             return Ok(None);
         }
         let (position, reply) = reply.split_position()?;

@@ -1,0 +1,148 @@
+"""`FT.ALTER … SCHEMA ADD` against a model, under writes, during a sync and across a failover."""
+
+import contextlib
+import threading
+from collections import Counter
+
+import numpy as np
+import pytest
+from redis import RedisError, ResponseError
+
+from harness import encode_vector, wait_for_convergence, wait_until
+from harness.router import start_router
+from harness.search import execute_commands, wait_for_background_work
+
+CREATE = "FT.CREATE i PREFIX 1 p: SCHEMA v VECTOR HNSW 6 TYPE FLOAT32 DIM 2 DISTANCE_METRIC L2"
+BRAND_COUNT = 5
+
+
+def build_write(key, number):
+    """Some documents have no vector, and some have enough other bytes to store them apart."""
+    vector = ("v", encode_vector([key, number % 7])) * (key % 4 > 0)
+    note = ("note", "x" * 100) * (key % 3 == 0)
+    fields = ("brand", f"brand-{number % BRAND_COUNT:020}", "n", number, *note, *vector)
+    return ("HSET", f"p:{key}", *fields)
+
+
+def add_fields(node, schema):
+    node.execute("FT.ALTER", "i", "SCHEMA", "ADD", *schema.split())
+
+
+def wait_for_indexing(node):
+    wait_until(lambda: not int(node.connect().ft("i").info()["indexing"]), "the added fields")
+
+
+def search_keys(node, query, *options):
+    return node.execute("FT.SEARCH", "i", query, "NOCONTENT", *options)[1:]
+
+
+def test_add_fields_without_touching_the_graph_or_logging_other_fields(primary):
+    primary.execute(*CREATE.split(), "title", "TEXT")
+    count, title = 3000, ("title", "word " * 200)
+    execute_commands(primary, ((*build_write(key, key), *title) for key in range(count)))
+    primary.execute("HSET", "p:1", "n", "many")
+    wait_for_background_work(primary)
+    old_digest = primary.get_digest()[1]
+    old_bytes = int(primary.get_info("persistence")["log_appended_bytes"])
+
+    add_fields(primary, "n NUMERIC title AS exact TAG")
+    wait_for_indexing(primary)
+    logged_bytes = int(primary.get_info("persistence")["log_appended_bytes"]) - old_bytes
+    assert logged_bytes < count * len(title[1]) / 5
+    links = slice(32, 48)
+    assert primary.get_digest()[1][links] == old_digest[links]
+    for node in [primary, None]:
+        node = node or primary.restart(shards=3).wait_until_serving()
+        assert search_keys(node, "@n:[0 3]", "SORTBY", "n", "DESC") == [b"p:3", b"p:2", b"p:0"]
+        assert search_keys(node, "ismissing(@n)") == [b"p:1"]
+        assert search_keys(node, "ismissing(@exact)") == []
+        vector = ("PARAMS", 2, "q", encode_vector([0, 0]))
+        assert search_keys(node, "@n:[100 +inf]=>[KNN 2 @v $q]", *vector) == [b"p:101", b"p:102"]
+
+
+def test_refuse_invalid_changes(primary):
+    primary.execute(*CREATE.split(), "n", "NUMERIC")
+    for command, expected_message in [
+        ("other SCHEMA ADD m NUMERIC", "Unknown Index name"),
+        ("i SCHEMA ADD m NUMERIC n TAG", "Duplicate field"),
+        ("i SCHEMA ADD v AS text TEXT", "both a VECTOR and another type"),
+        ("i SCHEMA ADD w VECTOR FLAT 6 TYPE FLOAT32 DIM 2 DISTANCE_METRIC L2", "not supported"),
+        ("i SCHEMA DROP n", "expected ADD"),
+        ("i SCHEMA ADD" + "".join(f" f{n} TAG" for n in range(300)), "expected at most 256"),
+    ]:
+        with pytest.raises(ResponseError, match=expected_message):
+            primary.execute("FT.ALTER", *command.split())
+    assert len(primary.connect().ft("i").info()["attributes"]) == 2
+
+
+def test_index_the_writes_of_the_same_transaction(primary):
+    primary.execute(*CREATE.split())
+    primary.execute("HSET", "p:1", "other", 1)
+    transaction = primary.connect().pipeline()
+    for command in [
+        "HSET p:1 a 1",
+        "HSET p:2 a 1",
+        "FT.ALTER i SCHEMA ADD a NUMERIC",
+        "HSET p:3 a 1 b red",
+        "FT.ALTER i SCHEMA ADD b TEXT",
+    ]:
+        transaction.execute_command(*command.split())
+    transaction.execute()
+    assert search_keys(primary, "@a:[1 1]") == [b"p:1", b"p:2", b"p:3"]
+    assert search_keys(primary, "red") == [b"p:3"]
+
+
+def test_give_no_partial_answer_during_a_sync_and_a_failover(cluster):
+    """Each transaction swaps two documents' values, so every answer is known in advance."""
+    count, voters = 30_000, cluster.start_voters()
+    primary = cluster.wait_for_primary(voters)
+    primary.execute(*CREATE.replace("HNSW", "FLAT").split())
+    execute_commands(primary, (build_write(key, key) for key in range(count)))
+    router, is_done = start_router(cluster, *voters), threading.Event()
+    expected_counts = Counter({f"brand-{n:020}".encode(): count // 5 for n in range(BRAND_COUNT)})
+
+    def swap_documents():
+        random, client = np.random.default_rng(1), router.connect()
+        while not is_done.is_set():
+            keys = random.choice(count, 2, replace=False).tolist()
+            with contextlib.suppress(RedisError), client.pipeline() as transaction:
+                transaction.watch(*(f"p:{key}" for key in keys))
+                numbers = [int(transaction.hget(f"p:{key}", "n")) for key in keys]
+                transaction.multi()
+                for key, number in zip(keys, reversed(numbers), strict=True):
+                    transaction.execute_command(*build_write(key, number))
+                transaction.execute()
+
+    def check_answers(node):
+        """Returns false while the node refuses the added fields."""
+        try:
+            steps = ("GROUPBY", 1, "@brand", "REDUCE", "COUNT", 0)
+            _, *rows = node.execute("FT.AGGREGATE", "i", "*", *steps)
+            totals = [
+                node.execute("FT.SEARCH", "i", query, "LIMIT", 0, 0)[0]
+                for query in ["@n:[0 (1000]", f"@brand:{{brand\\-{0:020}}}", "ismissing(@n)"]
+            ]
+        except RedisError:
+            return False
+        assert {row[1]: int(row[3]) for row in rows} == expected_counts
+        assert totals == [1000, count // BRAND_COUNT, 0]
+        return True
+
+    writer = threading.Thread(target=swap_documents)
+    writer.start()
+    try:
+        # The manifest of this replica precedes the first change, and its later chunks follow it.
+        survivors = [voter for voter in voters if voter is not primary]
+        proxy = cluster.create_proxy(survivors[0], bytes_per_second=200_000)
+        replica = cluster.start_replica(proxy, shards=5)
+        wait_until(lambda: int(replica.get_info().get("sync_received_bytes", 0)), "the sync")
+        add_fields(primary, "brand TAG")
+        add_fields(primary, "n NUMERIC")
+        primary.kill()
+        nodes = [*survivors, replica]
+        wait_until(lambda: sum(map(check_answers, [*nodes, router])) == 4, "all answers")
+    finally:
+        is_done.set()
+        writer.join()
+    wait_for_convergence(nodes)
+    assert all(check_answers(node) for node in nodes)
