@@ -215,6 +215,30 @@ def test_evaluate_operators_and_functions(nodes):
         assert rows == [{"x": expected}], expression
 
 
+def test_count_overlapping_occurrences_also_in_a_long_periodic_value(primary):
+    primary.execute("FT.CREATE", "i", "SCHEMA", "n", "NUMERIC")
+    random = np.random.default_rng(2)
+    pairs = [
+        tuple("".join(random.choice(["a", "ab", "aab"], length)) for length in (40, number % 5))
+        for number in range(300)
+    ]
+    expected = [sum(text.startswith(x, i) for i in range(len(text) + 1)) for text, x in pairs]
+    pairs.append(("a" * 4_000_000, "a" * 2_000_000))
+    commands = (("HSET", n, "n", n, "text", text, "x", x) for n, (text, x) in enumerate(pairs))
+    execute_commands(primary, commands)
+    steps = "LOAD 2 @text @x APPLY contains(@text,@x) AS count GROUPBY 2 @n @count"
+    rows = aggregate([primary], "*", steps)
+    assert [int(row["count"]) for row in rows] == [*expected, 2_000_001]
+
+
+def test_keep_the_order_by_distance_among_the_ties_of_a_sort(nodes):
+    query, parameters = "*=>[KNN 60 @v $q AS d]", ("PARAMS", 2, "q", encode_vector([0, 0]))
+    rows = aggregate(nodes, query, "LOAD 2 @__key @stars", *parameters)
+    expected = sorted(rows, key=lambda row: -float(row["stars"]))[:8]
+    actual = aggregate(nodes, query, "LOAD 2 @__key @stars SORTBY 2 @stars DESC MAX 8", *parameters)
+    assert actual == expected
+
+
 def test_list_all_matches_in_the_order_of_a_search(nodes):
     total, *keys = nodes[0].execute("FT.SEARCH", "i", "*", "NOCONTENT", "LIMIT", 0, DOCUMENT_COUNT)
     assert [row["__key"].encode() for row in aggregate(nodes, "*", "LOAD 1 @__key")] == keys

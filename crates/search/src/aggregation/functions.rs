@@ -122,14 +122,24 @@ fn map_text(values: &[Value], convert: fn(&[u8]) -> Vec<u8>) -> FunctionResult {
     Ok(get_text(&values[0]).map_or(Value::Null, |text| Value::Text(convert(text).into())))
 }
 
-/// Occurrences may overlap.
+/// Occurrences may overlap. The time is linear in the length of the text.
 fn count_occurrences(values: &[Value]) -> FunctionResult {
-    let (text, finder) = (
-        get_text(&values[0])?,
-        memchr::memmem::Finder::new(get_text(&values[1])?),
-    );
-    let find_end = |&start: &usize| Some(start + finder.find(text.get(start..)?)? + 1);
-    create_number(std::iter::successors(find_end(&0), find_end).count() as f64)
+    let (text, pattern) = (get_text(&values[0])?, get_text(&values[1])?);
+    let finder = memchr::memmem::Finder::new(pattern);
+    let find_from = |start: usize| Some(start + finder.find(text.get(start..)?)?);
+    let (mut next_start, mut distance, mut count) = (find_from(0), usize::MAX, 0_usize);
+    while let Some(start) = next_start {
+        count += 1;
+        // Consecutive occurrences that overlap by half are one least period apart.
+        let repeats_period = distance <= pattern.len() / 2
+            && text[start + pattern.len()..].starts_with(&pattern[pattern.len() - distance..]);
+        next_start = match repeats_period {
+            true => Some(start + distance),
+            false => find_from(start + 1),
+        };
+        distance = next_start.map_or(0, |next| next - start);
+    }
+    create_number(count as f64)
 }
 
 /// A negative offset counts from the end, and a negative length ends that far before it.

@@ -171,8 +171,8 @@ impl<'a> PipelineRun<'a> {
                         hit_count: page.end,
                     });
                 }
-                // The highest score is known only in the order of the scores.
-                if search.scoring.function == ScoreFunction::Bm25Normalized {
+                // A sorted search orders ties by key, and the step keeps their order by distance or score.
+                if search.has_vector_clause() || search.scoring.usage != ScoreUse::None {
                     return None;
                 }
                 let is_indexed_number = |input: &&Input| {
