@@ -18,7 +18,7 @@ That leaves documents, and payload in the second stage.
 | Without names; LZ4 | 108 | 310; 50 |
 | Without names; level 1 | 78 | 710; 180 |
 | Without names; level -30 with Huffman codes | 88 | 340; 110 |
-| **The same, with one frame for each field** | See below | About the same |
+| **The same, with one frame for each field** | 67 | About the same |
 
 Words and numbers are short, so matches gain little and cost most of the time. Huffman codes gain the rest, and more once digits and
 letters have tables of their own. At 10 Gbit/s a byte takes 0.8 ns, so level 1 would have needed 14 cores of the donor while documents flow.
@@ -30,3 +30,8 @@ for the sender to prepare one. That is the figure that already sets the number o
 between the two the share of compressed chunks settles where the link and the cores are both busy.
 
 **Rejected:** a flag, and a threshold on the link's speed. The best choice depends on the idle cores of both ends.
+
+## Results
+
+At 60,000 × 128 on a capped link, the first stage had 217 bytes for each document on the wire, of 381 in its chunks. At 4.5M × 128 and 10 Gbit/s it had about 300:
+the marketplace workload saturated the donor, so the rule left nearly all chunks uncompressed. At 3M × 768 the second stage had 11.3 GB on the wire for 12.6 GB.
