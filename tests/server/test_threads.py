@@ -33,9 +33,9 @@ class Thread:
     niceness: int
     has_short_time_slice: bool
 
-    def matches_role(self) -> bool:
+    def matches_role(self, core_count: int) -> bool:
         normal_niceness = os.nice(0)
-        background_niceness = min(normal_niceness + 5, 19)
+        background_niceness = min(normal_niceness + (10 if core_count < 8 else 5), 19)
         priority = (
             "Normal" if self.name == MAIN_THREAD_NAME else PRIORITY_BY_NAME.get(self.name, "")
         )
@@ -68,7 +68,7 @@ def wait_for_roles(node: Node, *required_names: str) -> Counter[str]:
     def count_matching_threads() -> Counter[str] | None:
         threads = list_threads(node)
         counts = Counter(thread.name for thread in threads)
-        mismatches = {thread for thread in threads if not thread.matches_role()}
+        mismatches = {thread for thread in threads if not thread.matches_role(counts["worker"])}
         missing_names = set(required_names) - set(counts)
         print(f"{mismatches=} {missing_names=}")
         return None if mismatches or missing_names else counts

@@ -8,6 +8,10 @@ const COMMIT_TIME_SLICE_NANOSECONDS: u64 = 100_000;
 /// Gives each thread a quarter of a contended core. A fetch has up to one connection for each core, so that
 /// is the share of a sync on a saturated node. A link of 10 Gbit/s needs one to three cores on each end.
 const BACKGROUND_NICENESS_INCREMENT: i32 = 5;
+/// A member of a swarm has about 16 connections however few its cores. On fewer cores than this, a quarter for
+/// each would starve the applier, so each gets a tenth.
+const MIN_LARGE_CORE_COUNT: usize = 8;
+const SMALL_NODE_NICENESS_INCREMENT: i32 = 10;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Priority {
@@ -24,7 +28,11 @@ pub(crate) enum Priority {
 
 /// On Linux, niceness belongs to the thread, and new threads inherit it.
 pub(crate) fn increase_niceness() -> io::Result<()> {
-    Ok(rustix::process::nice(BACKGROUND_NICENESS_INCREMENT).map(drop)?)
+    let increment = match crate::get_core_count() < MIN_LARGE_CORE_COUNT {
+        true => SMALL_NODE_NICENESS_INCREMENT,
+        false => BACKGROUND_NICENESS_INCREMENT,
+    };
+    Ok(rustix::process::nice(increment).map(drop)?)
 }
 
 /// Gives the thread the time slice of `priority` in place of its creator's. It keeps the niceness, and any
