@@ -105,3 +105,20 @@ They ran at niceness 10 beside other jobs, and shared a disk with the voters, so
 The redo no longer writes absent vectors, documents are [compressed](wire-compression.md), and relays have niceness +5. On one machine, 100 replicas
 share 32 cores with the voters, so it still cannot tell whether the slowest of 100 replicas with a core each now serves within 1.5 times a lone
 one's time, nor which phase makes the difference. That needs 100 machines once more.
+
+Median seconds of each phase, as ranges over the runs. The data grew by a third from the first run to the last, and the rows are in that order.
+
+| Replicas; niceness of their transfer threads | Join | Transfer | Indexes | Redo | Median to serve | Slowest |
+|---|---|---|---|---|---|---|
+| 1; +5 | 0.1 | 4.1 to 4.5 | 1.0 to 1.8 | 0.2 to 0.8 | | 5.5, 7.4, 6.2 |
+| 100 at once; +5 | 0.4 | 7.9 to 8.8 | 0.4 to 0.7 | 0.6 to 0.7 | 10.7, 9.6, 10.1 | One or two did not serve within 29 s in each run |
+| The same; +10, set from outside the process | 0.4 | 9.4 to 9.9 | 0.4 to 0.6 | 0.8 | 11.3, 11.8, 11.7 | 15.8, 15.4, 27.7 |
+
+**The target is still missed.** A lone replica now takes half the time and the median member two thirds, so the ratio rose: 2.5 in the better runs. The redo
+fell from 7 to 17 s to under 1 s. Compression left 77% of the bytes.
+
+- **The transfer takes twice a lone replica's time,** as before, on a core that also relays and runs the tunnel.
+- **A few replicas stay in `CatchingUp` for 12 s or more after their verification,** other ones in each run. Their second stage has begun by then. Sixteen
+  threads at +5 leave an applier about 15% of the core, so nodes below 8 cores keep +10. That made it rarer, but one run still had it. Not separated:
+  whether such a replica is slow itself, or its upstream node is. Not tried: pausing the second stage, and its relaying, while the node or a downstream one lags.
+- With 100 replicas the primary had 295 more connections, and each follower 200. Holder requests are still not relayed.

@@ -30,7 +30,7 @@ takes 13, and the replica 12. One run, from samples at 500 Hz:
 | A posting is added with `insert`. `try_push` scanned the dense container of a length's rows for its maximum. | 4% of the replica's samples |
 | A term batch is in huge pages. The heap has none, and a read of a fresh page before its first write costs a second fault and an interrupt on every core. | Page faults and those interrupts were 9% of them |
 | A segment's build reads each document's fields once, and computes a row's fingerprint while it has the row's terms. | 6% of them. With the two rows above, one restore of 1.1M documents on a busy machine indexed in 2.2 µs for each instead of 4.4. |
-| Transfer threads have niceness +5 instead of +10 | On a saturated replica the vectors took 3.1 s instead of 4.6 s, for 1.9 s on the wire (one run each). |
+| Transfer threads have niceness +5 instead of +10, [from 8 cores on](swarm-of-any-size.md#after-the-cheaper-redo) | On a saturated replica the vectors took 3.1 s instead of 4.6 s, for 1.9 s on the wire (one run each). |
 
 ## Not built
 
