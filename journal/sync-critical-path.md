@@ -52,8 +52,11 @@ A saved log of churn at 4M documents, replayed in one process on six threads of 
 | `apply`, before | 24 µs | About 3.4 µs |
 | `apply`, after | 22 µs | About 1.3 µs |
 
-The rows of `apply` are one pair of runs, without the zeroing of fresh pages. The last column is an estimate from the samples of serial functions. They, and the read of the log, were why 12 cores were a third busy.
+The rows of `apply` are one pair of runs, without the zeroing of fresh pages. The last column is an estimate from the samples of serial functions. They, and the read of the log, are the likely reason that 12 cores were a third busy.
 
 - The deltas of a run are merged range by range, and each range keeps its edits, its old links and their Bloom filter. Two concatenations of all edits and two scans of them are gone.
 - The merge no longer removes overwritten edits. They are applied in order, and their old values are equal.
 - Sketch columns are updated in parallel, and the next batch is read from the log during a run.
+
+**The target of 300,000 changes/s is not shown.** Through the stream, a paused replica of 700,000 documents on 12 threads caught up at 85,000, 89,000 and
+156,000/s, at a load average of 65 to 85 on 32 cores. That size has only three segments, so few filter tasks. No run had an idle machine, and none a backlog of 9M.
