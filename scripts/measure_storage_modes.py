@@ -3,7 +3,7 @@
 
 It loads one primary for each compression that `--modes` names, and attaches one replica for each
 mode. It then searches them in turn, `--repeats` times, and prints a JSON line for each run. A disk
-replica's vectors are evicted from the page cache every 100 ms, and fio measures its disk.
+replica's vectors are evicted from the page cache every 100 ms.
 A `memory` replica, if there is one, is the holder of a `remote` one instead of the primary.
 Further arguments go to `vecgraft bench load`.
 """
@@ -19,11 +19,9 @@ from typing import Any
 from measure_storage import (
     Server,
     evict_files,
-    measure_random_io,
     print_result,
     repeat_in_background,
     summarize_search,
-    write_in_background,
 )
 
 # The threads that answer searches, on a replica and on a holder.
@@ -123,15 +121,6 @@ def measure_searches(options: argparse.Namespace, primary: Server, replica: Serv
     }
 
 
-def measure_disk(options: argparse.Namespace, primary: Server, replica: Server) -> list[int]:
-    """Returns fio's reads per second while the replica follows the same writes."""
-    with ExitStack() as stack:
-        if options.write_rate:
-            stack.enter_context(write_in_background(options, primary))
-        paths = replica.directory.glob("vectors/*")
-        return [measure_random_io(options, path, "read") for path in paths]
-
-
 def main() -> None:
     all_cores = f"{min(os.sched_getaffinity(0))}-{max(os.sched_getaffinity(0))}"
     parser = argparse.ArgumentParser(description=__doc__)
@@ -167,8 +156,6 @@ def main() -> None:
             pairs[mode] = primary, stack.enter_context(start_replica(options, primary, mode))
         for mode in options.modes * options.repeats:
             result = measure_searches(options, *pairs[mode])
-            if mode == "disk":
-                result["fio_reads_per_second"] = measure_disk(options, *pairs[mode])
             print_result(mode=mode, **result)
     for mode in options.modes:
         shutil.rmtree(options.data_dir / mode, ignore_errors=True)

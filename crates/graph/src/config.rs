@@ -7,7 +7,7 @@ use vecgraft_model::{Compression, Metric, VectorAlgorithm, VectorFormat, VectorO
 pub const LINE_WORD_COUNT: usize = 16;
 const DEFAULT_ROW_WIDTH: usize = 32;
 pub const MAX_ROW_WIDTH: usize = 64;
-const DEFAULT_INSERT_BEAM_WIDTH: usize = 128;
+const DEFAULT_INSERT_BEAM_WIDTH: usize = 96;
 const MAX_INSERT_BEAM_WIDTH: usize = 1024;
 
 #[derive(Clone, Copy)]

@@ -18,6 +18,13 @@ const LIVE_SEARCH_BUDGET: usize = 16;
 /// Codes are not used if one in this many of a beam's nodes is below their noise floor.
 const UNRESOLVED_DIVISOR: usize = 4;
 
+/// An insert continues within this slack of its neighbor at this rank, up to this many expansions for each
+/// beam entry. The neighbors that only a long search finds are the links that hard queries need:
+/// see `journal/insert-slack.md`.
+const INSERT_SLACK: f32 = 0.32;
+const SLACK_RANK: usize = 10;
+const EXPANSIONS_PER_BEAM_ENTRY: usize = 3;
+
 impl Config {
     /// Returns whether codes can rank a beam that has `unresolved_count` nodes below `noise_floor`.
     pub(super) fn are_codes_sufficient(&self, noise_floor: f32, unresolved_count: usize) -> bool {
@@ -83,6 +90,23 @@ fn traverse_from_entry_points(
     lifted_radius
 }
 
+/// Continues `traversal` within the slack, and appends the nodes that thereby enter its beam.
+fn extend_traversal(
+    traversal: &mut Traversal,
+    probe: &mut impl HubProbe,
+    rows: RowReader<'_>,
+    expanded_nodes: &mut Vec<u32>,
+) {
+    let old_candidates = traversal.beam.get_candidates().to_vec();
+    let limits = &mut traversal.beam.limits;
+    (limits.slack, limits.result_count) = (INSERT_SLACK, SLACK_RANK);
+    limits.max_expansion_count = EXPANSIONS_PER_BEAM_ENTRY * limits.width;
+    traversal.expand_nodes(probe, rows, &mut |_| true, Routing::AllNodes);
+    let new_candidates = (traversal.beam.get_candidates().iter())
+        .filter(|candidate| old_candidates.binary_search(candidate).is_err());
+    expanded_nodes.extend(new_candidates.map(|candidate| candidate.get_node()));
+}
+
 impl CandidateFinder {
     /// Appends candidates for `node` to `output`. They may repeat and may include `node`.
     pub fn find_candidates(
@@ -100,7 +124,7 @@ impl CandidateFinder {
         // A stored node has its links as further candidates.
         let limits = BeamLimits::from_width(match node.insert_index {
             Some(_) => config.insert_beam_width,
-            None => config.insert_beam_width / 2,
+            None => config.insert_beam_width * 2 / 3,
         });
         let (entry_points, long_points) = match batch.is_reset {
             true => Default::default(),
@@ -148,6 +172,9 @@ impl CandidateFinder {
                 .partition_point(|candidate| candidate.get_distance() <= noise_floor);
             if config.are_codes_sufficient(noise_floor, stored_count) {
                 extent.is_exact = false;
+                if node.insert_index.is_some() {
+                    extend_traversal(traversal, &mut probe, rows, &mut self.expanded_nodes);
+                }
             } else {
                 traversal.traverse_links(&mut exact_probe, rows, limits, None);
                 self.expanded_nodes.extend(&traversal.expanded_nodes);
