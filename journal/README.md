@@ -67,6 +67,7 @@ product as it is.
 - [Error bounds of codes, and re-ranking in one round](code-error-bounds.md)
 - [Mixed-precision codes](mixed-precision-codes.md)
 - [Fine codes](fine-codes.md)
+- [Inserts continue within a slack](insert-slack.md)
 - [Search and insert speed](graph-traversal.md)
 - [The traversal loop at 20M: page walks, and bursts of prefetches](traversal-page-walks.md)
 - [Choosing the search effort](calibration.md)
