@@ -28,3 +28,15 @@ A search already has a stack of its own for [holders](vector-holders.md). `visit
 
 `RWF_NOWAIT` keeps `io_submit` from blocking the event loop, and fails a read if the device's queue is full. Without a bound that was the normal case, and a search took 420 µs
 instead of 220. Direct reads never fill the cache, so a batch first asks `mincore`, for up to four vectors unless one is cached.
+
+## Result
+
+`scripts/measure_storage_modes.py` with the page cache evicted every 100 ms, on a virtual disk and a loaded machine. A search made 21 or 22 reads.
+
+| | CPU time beyond memory mode |
+|---|---|
+| `text`, 150,000 × 768, at a load of 500 | 284 and 217 µs |
+| 200,000 mpnet embeddings, at a load of 150, in a build without link-time optimization | 11 and 166 µs |
+
+The goal is not shown. Earlier rounds, which still filled the cache, took up to 400 µs more. At fio's 5.8 µs for a read the floor is 125 µs, so only fewer reads can leave a margin, and
+[fine codes](fine-codes.md) need none.

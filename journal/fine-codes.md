@@ -42,3 +42,27 @@ every measurement. Adding each query's own misses was rejected unbuilt: some gro
 
 The sum counts a neighbor twice if both the graph and the codes miss it, which is about 0.001. If the codes take over 70% of the allowed misses, as on random
 vectors, the calibration record turns them off and searches use the vectors.
+
+## Result
+
+`scripts/measure_storage_modes.py` on `text` at 150,000 × 768, with two cores for each replica on a machine at a load of 500, in four alternating rounds without writes:
+
+| Replica | Bytes for each vector, with its key | CPU time for a search | Recall |
+|---|---|---|---|
+| Memory | 3,424 | 346, 347, 347, 360 µs | 0.991 |
+| Remote, `SQ4` | 758 | 358, 374, 343, 355 µs | 0.977 |
+
+On 200,000 mpnet embeddings, in a build without link-time optimization, they took 388, 468 and 552 µs against 440, 468 and 612, at recalls of 0.993 and 0.980. Both used the least effort.
+
+## In the first stage
+
+`bench time-to-serve --distribution text --rows 40k --dimension 768 --link-mbit 100`, one run each:
+
+| | Without compression | `SQ4` |
+|---|---|---|
+| Bytes on the wire for each document before serving | 224 | 631 |
+| Time-to-serve, to the raw copy time | 0.094 | 0.222 |
+| All vectors local | 1.12 | 1.25 |
+
+So fine codes cost the first stage a factor of 2.35. At 300M their 121 GB add 97 s at 10 Gbit/s, by extrapolation. A stage of their own, between the two, would serve sooner. But
+answers must not change when they arrive, so a holder would have to supply fine codes meanwhile, under the asker's quantizer, and the replica would depend on its holders during the spike. That was not built.

@@ -46,3 +46,14 @@ that a hard query lacks. A slack spends expansions on the inserts that have such
 
 **Decision.** A beam of 96, and then slack 0.32 up to 288 expansions, between the last two rows of the first table. More would help searches further, but the primary's
 CPU limits the write rate. `EF_CONSTRUCTION` raises both limits.
+
+## Result
+
+750,000 mpnet embeddings through the socket, queries 1,000 to 1,999, and SymphonyQG in process, in three alternating rounds on a loaded machine. Its times are interpolated to equal recall.
+
+| Setting | Recall | Codes | CPU time of the event loops | SymphonyQG | Ratios | Floor |
+|---|---|---|---|---|---|---|
+| Default | 0.987 to 0.989 | 5,835, 4,757, 4,758 | 397, 336, 312 µs | 720, 545, 640 µs | 1.8, 1.6, 2.0 | 2 |
+| `EF_RUNTIME 32 EPSILON 0.135` | 0.945 | 1,702 | 130, 144, 149 µs | 143, 110, 133 µs | 1.1, 0.8, 0.9 | 1.4 |
+
+Both floors are missed. Before, a default search read 7,598 and 5,476 codes at 0.985 and 0.986 in the first two rounds.
