@@ -60,6 +60,42 @@ def test_add_fields_without_touching_the_graph_or_logging_other_fields(primary):
         assert search_keys(node, "@n:[100 +inf]=>[KNN 2 @v $q]", *vector) == [b"p:101", b"p:102"]
 
 
+@pytest.mark.parametrize("vector_storage", ["memory", "disk"])
+def test_index_fields_of_the_payload_as_a_new_index_does(cluster, vector_storage):
+    primary = cluster.start_primary(vector_storage=vector_storage)
+    primary.execute(*CREATE.split())
+    random, count, documents = np.random.default_rng(3), 2000, {}
+
+    def write_fields(keys, names):
+        commands = []
+        for key in keys:
+            words = " ".join(f"w{word}" for word in random.zipf(1.5, random.integers(1, 90)))
+            values = {"title": words, "n": str(random.integers(100)), "note": "x" * (key % 300)}
+            fields = {name.encode(): values[name].encode() for name in names}
+            documents.setdefault(key, {}).update(fields)
+            commands.append(("HSET", f"p:{key}", *sum(fields.items(), ())))
+        execute_commands(primary, commands)
+
+    write_fields(range(count), ["note", "title", "n"])
+    replica = cluster.start_replica(primary, shards=5, vector_storage="remote")
+    replica.wait_until_serving()
+    add_fields(primary, "title TEXT n NUMERIC")
+    for name in ["n", "note", "title"]:
+        write_fields(random.integers(count, size=300).tolist(), [name])
+    primary.execute(*CREATE.replace(" i ", " new ").split(), "title", "TEXT", "n", "NUMERIC")
+    wait_for_indexing(primary)
+    wait_until(lambda: primary.execute("FT.SEARCH", "new", "*", "LIMIT", 0, 0), "the new index")
+    wait_for_convergence([primary, replica])
+
+    for node in [primary, replica]:
+        for query in ["w3", "w2 w7", "w40 | w9", "@n:[10 20] -w5"]:
+            options = (query, "WITHSCORES", "LIMIT", 0, 30)
+            expected = primary.execute("FT.SEARCH", "new", *options)
+            assert expected[0] > 0 and node.execute("FT.SEARCH", "i", *options) == expected
+        replies = execute_commands(node, (("HGETALL", f"p:{key}") for key in range(count)))
+        assert replies == list(documents.values())
+
+
 def test_refuse_invalid_changes(primary):
     primary.execute(*CREATE.split(), "n", "NUMERIC")
     for command, expected_message in [

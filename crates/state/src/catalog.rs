@@ -156,7 +156,7 @@ impl Catalog {
     }
 
     pub fn has_backfills(&self) -> bool {
-        self.indexes.iter().any(|index| self.needs_backfill(index))
+        self.indexes.iter().any(|index| self.needs_sweep(index))
     }
 
     /// Returns false if no document has payload, or a vector of a dropped index.

@@ -29,8 +29,6 @@ const MAX_UNCOVERED_FRACTION: f32 = 0.08;
 const ESCALATION_WIDTH_FACTOR: usize = 4;
 /// A traversal is hard if it has not converged after this multiple of its beam width.
 const HARD_WIDTH_FACTOR: usize = 6;
-/// `try_short_search` ends after this multiple of the default budget.
-const SHORT_BUDGET_FACTOR: usize = 3;
 
 impl Graph {
     /// Returns up to `result_count` distinct live nodes, nearest first, already re-ranked with exact
@@ -41,20 +39,25 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> &'s [Neighbor] {
-        self.search_all_nodes(query, vectors, scratch, false);
+        let view = self.read_view(query.pinned);
+        let query = query.scale_to_index(view.header.counts.live_count);
+        let bands = self.load_search_bands(&view, query, vectors);
+        let task = &self.create_task(&view, bands.as_deref(), query);
+        if !self.config.is_flat() && query.result_count > 0 {
+            self.prepare_query(&view, query.vector, self.config.metric, scratch);
+            if let Err(ending) = scratch.run_first_stage(task, vectors) {
+                scratch.is_exhausted =
+                    scratch.run_escalation(task, ending, vectors) == Ending::Exhausted;
+            }
+            let live_count = view.header.counts.live_count as usize;
+            if scratch.ranking.neighbors.len() >= query.result_count.min(live_count)
+                || vectors.has_failed()
+            {
+                return &scratch.ranking.neighbors;
+            }
+        }
+        self.scan_nodes(query, task.list_live_nodes(), vectors, scratch);
         &scratch.ranking.neighbors
-    }
-
-    /// Returns the result of `search`, or `None` if that needs the escalation, a scan, or much more
-    /// than the default budget.
-    pub fn try_short_search<'s>(
-        &self,
-        query: SearchQuery<'_>,
-        vectors: &dyn VectorSource,
-        scratch: &'s mut SearchScratch,
-    ) -> Option<&'s [Neighbor]> {
-        let is_answered = self.search_all_nodes(query, vectors, scratch, true);
-        is_answered.then_some(&scratch.ranking.neighbors)
     }
 
     /// Does the part of `search` that needs no full vector. The result lists the nodes whose exact
@@ -73,62 +76,9 @@ impl Graph {
         let ending = scratch.select_by_codes(&self.create_task(&view, None, query))?;
         (ending == Ending::Converged).then_some(&mut scratch.ranking)
     }
-
-    /// Returns whether the ranking has the results.
-    fn search_all_nodes(
-        &self,
-        query: SearchQuery<'_>,
-        vectors: &dyn VectorSource,
-        scratch: &mut SearchScratch,
-        is_short: bool,
-    ) -> bool {
-        let view = self.read_view(query.pinned);
-        let mut query = query.scale_to_index(view.header.counts.live_count);
-        let (short_budget, first_count) = (
-            query.get_default_budget() * SHORT_BUDGET_FACTOR,
-            scratch.count_expansions(),
-        );
-        let is_limited = is_short && query.get_budget() > short_budget;
-        if is_limited {
-            query.budget = short_budget as u32;
-        }
-        let bands = self.load_search_bands(&view, query, vectors);
-        let task = &self.create_task(&view, bands.as_deref(), query);
-        if !self.config.is_flat() && query.result_count > 0 {
-            self.prepare_query(&view, query.vector, self.config.metric, scratch);
-            if let Err(ending) = scratch.run_first_stage(task, vectors) {
-                if is_short {
-                    return false;
-                }
-                scratch.is_exhausted =
-                    scratch.run_escalation(task, ending, vectors) == Ending::Exhausted;
-            }
-            // A search that stays below the limits of both budgets does not depend on them.
-            if is_limited
-                && (scratch.count_expansions() - first_count >= task.get_expansion_limit()
-                    || scratch.ranking.nodes.len() >= query.get_vector_budget())
-            {
-                return false;
-            }
-            let live_count = view.header.counts.live_count as usize;
-            if scratch.ranking.neighbors.len() >= query.result_count.min(live_count)
-                || vectors.has_failed()
-            {
-                return true;
-            }
-        }
-        if !is_short {
-            self.scan_nodes(query, task.list_live_nodes(), vectors, scratch);
-        }
-        !is_short
-    }
 }
 
 impl SearchScratch {
-    fn count_expansions(&self) -> usize {
-        self.traversal.expansion_count + self.coarse.expansion_count
-    }
-
     /// Leaves the results in the ranking. If they need the escalation, it returns how the traversal ended.
     pub(super) fn run_first_stage(
         &mut self,

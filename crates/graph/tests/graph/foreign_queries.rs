@@ -71,28 +71,3 @@ fn keep_the_recall_of_queries_with_permuted_elements() {
         assert!(recall >= 0.95, "recall is {recall} with metric {metric:?}");
     }
 }
-
-#[test]
-fn give_the_same_results_in_a_short_search_with_a_raised_budget_or_none() {
-    let mut generator = Generator::new(1, 52);
-    let vectors = Vec::from_iter((0..8000).map(|_| generator.generate_noise(24, 1.0)));
-    let table = Table::new(create_options(24, Metric::L2));
-    table.insert_vectors(&vectors, 2000);
-    let (scratch, mut answered_count) = (&mut SearchScratch::default(), 0);
-    for index in 0..100 {
-        let vector = generator.generate_noise(24, 1.0);
-        let query = SearchQuery {
-            slack: index as f32 / 100.0,
-            ..create_budgeted_query(&vector, u32::MAX)
-        };
-        let expected = table.graph.search(query, &table.vectors, scratch).to_vec();
-        if let Some(actual) = table.graph.try_short_search(query, &table.vectors, scratch) {
-            assert_eq!(actual, expected);
-            answered_count += 1;
-        }
-    }
-    assert!(
-        (1..100).contains(&answered_count),
-        "answered_count is {answered_count}"
-    );
-}

@@ -271,24 +271,3 @@ fn give_the_same_results_in_two_steps_without_a_vector_source() {
         assert_eq!(ranking.rank_selected(&distances), None);
     }
 }
-
-#[test]
-fn give_the_same_results_in_a_short_search_or_none() {
-    let shift = Shift::Extension { deviation: 1.0 };
-    let scenario = Scenario::new(shift, 600, Metric::L2, ElementType::Float32);
-    let (table, scratch) = (&scenario.table, &mut SearchScratch::default());
-    let mut stopped_count = 0;
-    for vector in (scenario.majority_queries.iter()).chain(&scenario.minority_queries) {
-        let query = create_slack_query(vector);
-        let expected = (table.graph.search(query, &table.vectors, scratch)).to_vec();
-        let is_exact = scratch.get_costs().is_exact;
-        match table.graph.try_short_search(query, &table.vectors, scratch) {
-            Some(neighbors) => assert!(neighbors == expected && !is_exact),
-            None => {
-                assert!(scenario.minority_queries.contains(vector));
-                stopped_count += 1;
-            }
-        }
-    }
-    assert!(stopped_count > 0);
-}
