@@ -231,6 +231,21 @@ def test_count_overlapping_occurrences_also_in_a_long_periodic_value(primary):
     assert [int(row["count"]) for row in rows] == [*expected, 2_000_001]
 
 
+def test_charge_the_values_of_one_row_as_they_are_created(cluster):
+    primary = cluster.start_primary(max_client_memory="64mb")
+    primary.execute("FT.CREATE", "i", "SCHEMA", "n", "NUMERIC")
+    primary.execute("HSET", "p", "n", 1, "body", "a" * (4 << 20))
+    assert aggregate([primary], "*", "LOAD 1 @body APPLY strlen(upper(@body)) AS x GROUPBY 1 @x")
+    # No step keeps these rows.
+    for steps in [
+        "LOAD 120" + "".join(f" @body AS a{index}" for index in range(40)),
+        "LOAD 1 @body" + "".join(f" APPLY upper(@body) AS a{index}" for index in range(40)),
+        "LOAD 1 @body APPLY format(''" + ",upper(@body)" * 40 + ") AS a",
+    ]:
+        with pytest.raises(ResponseError, match="max-client-memory"):
+            primary.execute("FT.AGGREGATE", "i", "*", *steps.split(), "FILTER", "0")
+
+
 def test_keep_the_order_by_distance_among_the_ties_of_a_sort(nodes):
     query, parameters = "*=>[KNN 60 @v $q AS d]", ("PARAMS", 2, "q", encode_vector([0, 0]))
     rows = aggregate(nodes, query, "LOAD 2 @__key @stars", *parameters)

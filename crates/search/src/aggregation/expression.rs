@@ -1,6 +1,7 @@
 //! Binds and evaluates the expressions of `APPLY` and `FILTER`.
 
 use super::functions::{Function, convert_to_number, find_function, find_math_function, is_truthy};
+use super::memory::PipelineMemory;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::cmp::Ordering;
@@ -77,7 +78,11 @@ impl BoundExpression {
         })
     }
 
-    pub fn evaluate_row(&self, row: &[Value]) -> Result<Value, CommandError> {
+    pub fn evaluate_row(
+        &self,
+        row: &[Value],
+        memory: &mut PipelineMemory,
+    ) -> Result<Value, CommandError> {
         let (operator, arguments) = match self {
             Self::Literal(value) => return Ok(value.clone()),
             Self::Property { slot_index, name } => {
@@ -91,7 +96,7 @@ impl BoundExpression {
             }
             Self::Operation(operator, arguments) => (*operator, arguments),
         };
-        let evaluate = |index: usize| arguments[index].evaluate_row(row);
+        let mut evaluate = |index: usize| arguments[index].evaluate_row(row, memory);
         let is_true = match operator {
             Operator::Arithmetic(compute) => {
                 let (left, right) = (
@@ -109,9 +114,12 @@ impl BoundExpression {
                 let values: SmallVec<[_; 4]> = (0..arguments.len())
                     .map(evaluate)
                     .collect::<Result<_, _>>()?;
-                return function(&values);
+                return memory.add_row_value(function(&values)?);
             }
-            Operator::Case => return evaluate(if is_truthy(&evaluate(0)?) { 1 } else { 2 }),
+            Operator::Case => {
+                let is_true = is_truthy(&evaluate(0)?);
+                return evaluate(if is_true { 1 } else { 2 });
+            }
             Operator::Equality(expected) => {
                 compare_values(&evaluate(0)?, &evaluate(1)?)
                     .is_ok_and(|order| order.is_some_and(Ordering::is_eq))

@@ -1,6 +1,6 @@
 //! Charges what the steps of one pipeline hold.
 
-use vecgraft_model::CommandError;
+use vecgraft_model::{CommandError, Value};
 use vecgraft_state::reply_budget::ReplyCharge;
 
 /// The limit on the groups, sorted rows and result of one pipeline, as on a reply.
@@ -9,6 +9,8 @@ const MAX_PIPELINE_BYTES: usize = 256 << 20;
 #[derive(Default)]
 pub(super) struct PipelineMemory {
     byte_count: usize,
+    /// The values created for the current row. A step that keeps the row charges it again.
+    row_byte_count: usize,
     charge: ReplyCharge,
 }
 
@@ -16,12 +18,30 @@ impl PipelineMemory {
     #[inline]
     pub fn add_bytes(&mut self, byte_count: usize) -> Result<(), CommandError> {
         self.byte_count += byte_count;
-        if self.byte_count > MAX_PIPELINE_BYTES {
+        self.charge_bytes(self.byte_count)
+    }
+
+    /// Charges the new `value` until `end_row`, and returns it.
+    #[inline]
+    pub fn add_row_value(&mut self, value: Value) -> Result<Value, CommandError> {
+        self.row_byte_count += value.count_bytes();
+        self.charge_bytes(self.byte_count + self.row_byte_count)?;
+        Ok(value)
+    }
+
+    #[inline]
+    pub fn end_row(&mut self) {
+        self.row_byte_count = 0;
+    }
+
+    #[inline]
+    fn charge_bytes(&mut self, byte_count: usize) -> Result<(), CommandError> {
+        if byte_count > MAX_PIPELINE_BYTES {
             return Err(CommandError::LimitExceeded(format!(
                 "the groups and rows of the aggregation exceed the limit of {MAX_PIPELINE_BYTES} bytes: narrow the query"
             )));
         }
-        self.charge.grow_to(self.byte_count)
+        self.charge.grow_to(byte_count)
     }
 
     pub fn remove_bytes(&mut self, byte_count: usize) {

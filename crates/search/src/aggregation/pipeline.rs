@@ -224,13 +224,14 @@ impl<'a> PipelineRun<'a> {
                 let value = (hits.get_fields(hit_index).find(|(own, _)| own == name))
                     .map(|(_, value)| value)
                     .or_else(|| (name == KEY_FIELD).then(|| hits.get_key(hit_index)));
-                row[input.slot_index] = input.parse_value(value);
+                row[input.slot_index] = self.memory.add_row_value(input.parse_value(value))?;
             }
             if let Some(slot_index) = self.all_fields_slot_index {
                 let texts = hits
                     .get_fields(hit_index)
                     .flat_map(|(name, value)| [name, value]);
-                row[slot_index] = Value::List(texts.map(Value::copy_text).collect());
+                let list = Value::List(texts.map(Value::copy_text).collect());
+                row[slot_index] = self.memory.add_row_value(list)?;
             }
             self.push_rows(0, &mut row, 1)?;
         }
@@ -245,14 +246,27 @@ impl<'a> PipelineRun<'a> {
         row: &mut [Value],
         row_count: u64,
     ) -> Result<(), CommandError> {
+        let result = self.run_steps(step_index, row, row_count);
+        self.memory.end_row();
+        result
+    }
+
+    #[inline]
+    fn run_steps(
+        &mut self,
+        step_index: usize,
+        row: &mut [Value],
+        row_count: u64,
+    ) -> Result<(), CommandError> {
         for (step, received_count) in &mut self.steps[step_index..] {
             *received_count += row_count;
             match step {
                 Step::Apply {
                     expression,
                     slot_index,
-                } => row[*slot_index] = expression.evaluate_row(row)?,
-                Step::Filter(expression) if is_truthy(&expression.evaluate_row(row)?) => {}
+                } => row[*slot_index] = expression.evaluate_row(row, &mut self.memory)?,
+                Step::Filter(expression)
+                    if is_truthy(&expression.evaluate_row(row, &mut self.memory)?) => {}
                 Step::Limit(page) if page.contains(&(*received_count as usize - 1)) => {}
                 Step::Filter(_) | Step::Limit(_) => return Ok(()),
                 Step::Sort(sorter) => return sorter.add_row(row, &mut self.memory),
