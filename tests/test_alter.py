@@ -91,7 +91,8 @@ def test_index_fields_of_the_payload_as_a_new_index_does(cluster, vector_storage
         for query in ["w3", "w2 w7", "w40 | w9", "@n:[10 20] -w5"]:
             options = (query, "WITHSCORES", "LIMIT", 0, 30)
             expected = primary.execute("FT.SEARCH", "new", *options)
-            assert expected[0] > 0 and node.execute("FT.SEARCH", "i", *options) == expected
+            assert expected[0] > 0
+            assert node.execute("FT.SEARCH", "i", *options) == expected
         replies = execute_commands(node, (("HGETALL", f"p:{key}") for key in range(count)))
         assert replies == list(documents.values())
 
