@@ -97,6 +97,27 @@ def test_index_fields_of_the_payload_as_a_new_index_does(cluster, vector_storage
         assert replies == list(documents.values())
 
 
+@pytest.mark.parametrize("is_backfill_pending", [False, True])
+def test_take_an_invalid_value_of_an_added_field_for_missing(primary, is_backfill_pending):
+    count = 20_000
+    execute_commands(primary, (("HSET", key, "n", "N/A" if key % 2 else 5) for key in range(count)))
+    create = ["FT.CREATE", "i", "SCHEMA", "brand", "TAG"]
+    if is_backfill_pending:
+        execute_commands(primary, [create, ["FT.ALTER", "i", "SCHEMA", "ADD", "n", "NUMERIC"]])
+    else:
+        primary.execute(*create)
+        wait_for_indexing(primary)
+        add_fields(primary, "n NUMERIC")
+    wait_for_indexing(primary)
+
+    for query, expected in [("*", count), ("ismissing(@n)", count // 2)]:
+        assert primary.execute("FT.SEARCH", "i", query, "LIMIT", 0, 0) == [expected]
+    for first_step in ["", f"LIMIT 0 {count}"]:
+        steps = f"{first_step} GROUPBY 1 @n REDUCE COUNT 0 AS count".split()
+        rows = primary.execute("FT.AGGREGATE", "i", "*", *steps)[1:]
+        assert {row[1]: row[3] for row in rows} == {b"5": b"10000", None: b"10000"}
+
+
 def test_refuse_invalid_changes(primary):
     primary.execute(*CREATE.split(), "n", "NUMERIC")
     for command, expected_message in [

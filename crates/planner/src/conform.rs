@@ -99,7 +99,7 @@ pub fn conform_entries(overlay: &mut Overlay) {
     }
 }
 
-/// Loads the values of `fields`, and returns whether all are valid.
+/// Loads the values of `fields`, and returns whether all are valid. That of an added field always is.
 fn load_indexed_values(
     document: &mut DecodedDocument,
     fields: &[FieldDefinition],
@@ -122,6 +122,7 @@ fn load_indexed_values(
             document.set_field(field_index, field);
         }
         let value = document.fields[field_index].value.as_deref();
-        check_value(&definition.kind, value.unwrap_or_default()).is_ok()
+        definition.options.schema_version > 0
+            || check_value(&definition.kind, value.unwrap_or_default()).is_ok()
     })
 }

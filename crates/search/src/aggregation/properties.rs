@@ -19,8 +19,10 @@ pub(super) struct Input {
 impl Input {
     pub fn parse_value(&self, value: Option<&[u8]>) -> Value {
         let number = value.filter(|_| self.is_numeric).and_then(parse_numeric);
+        // As in its column, a value that is invalid for an added NUMERIC field is missing.
+        let text = value.filter(|_| !self.is_numeric || self.field_index.is_none());
         number.map_or_else(
-            || value.map_or(Value::Missing, Value::copy_text),
+            || text.map_or(Value::Missing, Value::copy_text),
             Value::Number,
         )
     }
