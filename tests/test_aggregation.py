@@ -4,6 +4,7 @@ import math
 import shlex
 import statistics
 import threading
+import time
 from collections import Counter, defaultdict
 from typing import Any
 
@@ -13,7 +14,7 @@ from redis import ResponseError
 from redis.commands.search import reducers
 from redis.commands.search.aggregation import AggregateRequest, Asc, Desc
 
-from harness import Cluster, encode_vector, wait_for_convergence, wait_until
+from harness import Cluster, encode_vector, wait_for_convergence
 from harness.router import start_router
 from harness.search import execute_commands
 
@@ -348,7 +349,8 @@ def test_read_all_pages_of_a_cursor_from_one_position(cluster, primary, uses_rou
         return False
 
     assert is_closed(deleted_id)
-    wait_until(lambda: is_closed(idle_id), "the end of an idle cursor")
+    # Each poll reads a row and restarts the idle time, so there are fewer polls than rows.
+    assert any(time.sleep(0.2) or is_closed(idle_id) for _ in range(10))
 
 
 def test_count_facets_at_one_position_while_documents_move(cluster, primary):

@@ -152,7 +152,8 @@ def test_index_the_writes_of_the_same_transaction(primary):
 
 def test_give_no_partial_answer_during_a_sync_and_a_failover(cluster):
     """Each transaction swaps two documents' values, so every answer is known in advance."""
-    count, voters = 30_000, cluster.start_voters()
+    count, proxies = 30_000, cluster.start_proxied_voters()
+    voters = list(proxies)
     primary = cluster.wait_for_primary(voters)
     primary.execute(*CREATE.replace("HNSW", "FLAT").split())
     execute_commands(primary, (build_write(key, key) for key in range(count)))
@@ -191,12 +192,18 @@ def test_give_no_partial_answer_during_a_sync_and_a_failover(cluster):
     try:
         # The manifest of this replica precedes the first change, and its later chunks follow it.
         survivors = [voter for voter in voters if voter is not primary]
-        proxy = cluster.create_proxy(survivors[0], bytes_per_second=200_000)
-        replica = cluster.start_replica(proxy, shards=5)
-        wait_until(lambda: int(replica.get_info().get("sync_received_bytes", 0)), "the sync")
+        for proxy in proxies.values():
+            proxy.bytes_per_second = 20_000
+        replica = cluster.start_replica(proxies[survivors[0]], shards=5)
+        wait_until(lambda: "fetching a snapshot" in replica.read_log(), "the start of the sync")
+        replica.pause()
+        assert "received a snapshot" not in replica.read_log()
+        for proxy in proxies.values():
+            proxy.bytes_per_second = None
         add_fields(primary, "brand TAG")
         add_fields(primary, "n NUMERIC")
         primary.kill()
+        replica.resume()
         nodes = [*survivors, replica]
         wait_until(lambda: sum(map(check_answers, [*nodes, router])) == 4, "all answers")
     finally:

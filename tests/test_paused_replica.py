@@ -1,5 +1,7 @@
 """A paused read replica does not keep its upstream node from purging the log."""
 
+import random
+
 import pytest
 
 from harness import Cluster, wait_for_convergence, wait_until
@@ -11,7 +13,8 @@ MIB = 1 << 20
 def test_purge_the_log_behind_a_paused_replica(cluster: Cluster, is_syncing: bool) -> None:
     primary, proxy = cluster.start_proxied_primary(log_retention="1mb")
     client = primary.connect()
-    client.hset("key", "field", bytes(MIB))
+    # Unlike a value, a key belongs to the first stage.
+    client.hset(random.Random(1).randbytes(MIB), "field", "value")
     proxy.bytes_per_second = MIB / 50 if is_syncing else None
     replica = cluster.start_replica(proxy)
     wait_until(lambda: "fetching a snapshot" in replica.read_log(), "the start of the sync")

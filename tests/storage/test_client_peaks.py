@@ -82,7 +82,7 @@ def test_refuse_writes_before_files_on_a_tmpfs_fill_the_cgroup(
 
         def write_documents() -> None:
             for number in range(1000):
-                node.execute("HSET", number, "f", bytes(4 * MIB))
+                node.execute("HSET", number, "f", b"x" * (4 * MIB))
 
         with pytest.raises(redis.OutOfMemoryError):
             write_documents()

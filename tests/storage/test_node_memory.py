@@ -89,7 +89,7 @@ def test_name_the_memory_limit_in_the_detail_while_writes_are_refused(cluster: C
 
 def test_give_a_detail_while_a_snapshot_is_received(cluster: Cluster) -> None:
     primary, proxy = cluster.start_proxied_primary()
-    primary.execute("HSET", "large", "field", random.Random(1).randbytes(8 * MIB))
+    primary.execute("HSET", random.Random(1).randbytes(8 * MIB), "field", "value")
     proxy.bytes_per_second = MIB // 8
     replica = cluster.start_replica(proxy)
     wait_until(lambda: replica.get_info().get("detail") == "receiving a snapshot", "a detail")

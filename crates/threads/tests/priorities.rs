@@ -7,6 +7,11 @@ fn get_niceness() -> i32 {
     rustix::process::getpriority_process(Some(rustix::thread::gettid())).unwrap()
 }
 
+fn compute_background_niceness(normal_niceness: i32) -> i32 {
+    let is_small = vecgraft_threads::get_core_count() < 8;
+    (normal_niceness + if is_small { 10 } else { 5 }).min(19)
+}
+
 fn run_as<T: Send>(role: ThreadRole, run: impl FnOnce() -> T + Send) -> T {
     std::thread::scope(|scope| role.spawn_scoped(scope, run).unwrap().join().unwrap())
 }
@@ -15,7 +20,7 @@ fn run_as<T: Send>(role: ThreadRole, run: impl FnOnce() -> T + Send) -> T {
 fn create_normal_threads_pools_and_runtimes_for_a_background_thread() {
     let normal_niceness = get_niceness();
     run_as(roles::TRANSFER_FETCH, || {
-        assert_eq!(get_niceness(), (normal_niceness + 10).min(19));
+        assert_eq!(get_niceness(), compute_background_niceness(normal_niceness));
         assert_eq!(run_as(roles::VECTOR_FLUSHER, get_niceness), normal_niceness);
         let pool = roles::TRAINING.create_pool().unwrap();
         assert_eq!(pool.install(get_niceness), normal_niceness);
@@ -34,7 +39,7 @@ fn inherit_the_background_priority_and_apply_it_only_once() {
     run_as(roles::TRANSFER_SERVE, || {
         roles::TRANSFER_DONOR.assign_to_current_thread();
         roles::TRANSFER_DONOR.assign_to_current_thread();
-        let expected = (normal_niceness + 10).min(19);
+        let expected = compute_background_niceness(normal_niceness);
         assert_eq!(get_niceness(), expected);
         assert_eq!(run_as(roles::TRANSFER_FETCH, get_niceness), expected);
         run_as(roles::INDEX_BUILD, || {
