@@ -73,8 +73,9 @@ fn pause_backfill(primary: &mut Primary) -> u64 {
     primary.finish_background_work();
     let info = get_index_info(&primary.store, "second");
     assert!(info.backfill_progress.is_some());
-    // The last step can end a few bytes above the limit, and any delete would then resume the backfill.
-    primary.store.options.memory_limit_bytes = primary.store.get_used_bytes() - MIB as u64 / 2;
+    // The last step can end a few bytes above the limit. Dropping the index `small` with its document
+    // frees 34 KiB, which must not resume the backfill.
+    primary.store.options.memory_limit_bytes = primary.store.get_used_bytes() - (36 << 10);
     info.document_count
 }
 
@@ -302,11 +303,14 @@ fn rewrite_few_documents_while_the_disk_has_nothing_to_spare() {
     let mut primary = Primary::new(1);
     let keys = || (0..20).map(|number| format!("w:{number}"));
     primary.write_all(["first", "second"].map(create_flat_index));
+    // An indexed `f` stays in its document, so each rewrite stores 1 MiB. Payload is not rewritten.
+    let definition = create_definition("text", "w:", vec![("f", FieldKind::Text)]);
+    primary.write_one(WriteCommand::CreateIndex(definition.into()));
     primary.write_all(keys().flat_map(|key| {
         let vector = set_field(&key, "v", encode_vector(&[1.0; DIMENSION]));
         [
             vector,
-            set_field(&key, "f", vec![0; MIB]),
+            set_field(&key, "f", vec![b' '; MIB]),
             set_field(&key, "note", "x"),
         ]
     }));
@@ -324,6 +328,8 @@ fn rewrite_few_documents_while_the_disk_has_nothing_to_spare() {
     primary.finish_background_work();
     let records = primary.log[old_record_count..].iter();
     assert!(records.map(|(_, record)| record.len()).sum::<usize>() < 5 * MIB);
+    // Records hold patches, so only the remaining table shows that the evacuation is throttled.
+    assert_eq!(count_vector_tables(&primary), 2);
     primary.planner.set_node_limits(NodeLimits::default());
     primary.finish_background_work();
     assert_eq!(count_vector_tables(&primary), 1);
