@@ -115,7 +115,7 @@ def test_keep_the_loaded_chunks_when_a_donor_fails(
     )
     assert count_syncs(replica) == 1
     passes = re.findall(
-        r"total_bytes=(\d+) wire_bytes=\d+ elapsed_ms=\d+ received_bytes=(\d+)", replica.read_log()
+        r"total_bytes=(\d+) elapsed_ms=\d+ received_bytes=(\d+)", replica.read_log()
     )
     (first_total_bytes, first_received_bytes), *vector_passes = [map(int, row) for row in passes]
     vector_bytes = sum(received_bytes for _, received_bytes in vector_passes)
