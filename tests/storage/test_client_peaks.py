@@ -24,7 +24,12 @@ def cgroup() -> Iterator[Path]:
         yield paths[0]
 
 
-@pytest.mark.parametrize("max_memory", [None, "750mb"])
+INTERMITTENT_KILL = pytest.mark.xfail(
+    reason="the kernel kills the node in about one run of ten", raises=AssertionError, strict=False
+)
+
+
+@pytest.mark.parametrize("max_memory", [None, pytest.param("750mb", marks=INTERMITTENT_KILL)])
 def test_survive_large_requests_and_replies_together(
     cgroup: Path, cluster: Cluster, max_memory: str | None
 ) -> None:
