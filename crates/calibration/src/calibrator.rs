@@ -12,7 +12,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use vecgraft_graph::{Graph, SearchScratch, SlotCounts, VectorSource};
-use vecgraft_model::{Filter, NodeId, TableId};
+use vecgraft_model::{Filter, SlotIndex, TableId};
 use vecgraft_search::SearchContext;
 use vecgraft_state::Store;
 use vecgraft_state::effort::{Calibration, EffortModel, MIN_MEASUREMENT_COUNT};
@@ -305,9 +305,9 @@ impl TableState {
 }
 
 /// Returns a uniformly drawn live node, or `None` if almost all slots are free.
-fn draw_node(table: &Table, random: &mut SmallRng) -> Option<NodeId> {
+fn draw_node(table: &Table, random: &mut SmallRng) -> Option<SlotIndex> {
     let slot_count = table.get_slot_count();
-    let mut nodes = (0..slot_count).map(|_| NodeId(random.random_range(0..slot_count)));
+    let mut nodes = (0..slot_count).map(|_| SlotIndex(random.random_range(0..slot_count)));
     nodes.find(|&node| table.get_label(node).is_some())
 }
 

@@ -3,7 +3,7 @@
 use crate::query_window::{QueryProbe, QueryWindow};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_state::effort::{EffortLevels, FrequentQuery};
 
 /// With about ten nodes for each, they add 3 KiB to the catalog.
@@ -29,7 +29,7 @@ pub(crate) fn select_frequent_queries(
     let probes = windows.iter().flat_map(QueryWindow::count_samples);
     let mut probes = Vec::from_iter(probes.filter(needs_repair));
     probes.sort_by_key(|&(probe, sample_count)| (Reverse(sample_count), probe.query_hash));
-    let mut nodes_by_hash = BTreeMap::<u64, Vec<NodeId>>::new();
+    let mut nodes_by_hash = BTreeMap::<u64, Vec<SlotIndex>>::new();
     for (QueryProbe { result, .. }, _) in probes.into_iter().take(MAX_QUERY_COUNT) {
         let nodes = nodes_by_hash.entry(result.vector_hash).or_default();
         if nodes.len() + result.missed_nodes.len() <= MAX_NODE_COUNT {
@@ -54,7 +54,7 @@ pub(crate) fn select_frequent_queries(
     nodes_by_hash.into_iter().map(create_query).collect()
 }
 
-pub(crate) fn has_nodes(queries: &[FrequentQuery], vector_hash: u64, nodes: &[NodeId]) -> bool {
+pub(crate) fn has_nodes(queries: &[FrequentQuery], vector_hash: u64, nodes: &[SlotIndex]) -> bool {
     let known_nodes = FrequentQuery::find_missed_nodes(queries, vector_hash);
     nodes.iter().all(|node| known_nodes.contains(node))
 }

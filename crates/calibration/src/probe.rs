@@ -7,7 +7,7 @@ use crate::fine_codes::{FineMissRates, measure_fine_misses};
 use crate::measurement::{Measurement, WIDEST_LEVELS};
 use crate::scan_schedule::ScanSchedule;
 use vecgraft_graph::{FineDistances, Graph, Neighbor, SearchQuery, SearchScratch};
-use vecgraft_model::{Filter, KnnClause, NodeId, Projection, SearchRequest, SearchResponse};
+use vecgraft_model::{Filter, KnnClause, Projection, SearchRequest, SearchResponse, SlotIndex};
 use vecgraft_search::{ExecuteReads, SearchContext};
 use vecgraft_state::Store;
 use vecgraft_state::effort::*;
@@ -17,7 +17,7 @@ use vecgraft_state::table::Table;
 const NEGLIGIBLE_MISS_SHARE: f32 = 0.4;
 /// The limits of the wide search without a filter. Its budget is a multiple of the fourth root of the nodes.
 const WIDE_EFFORT: u32 = 1600;
-const WIDE_SLACK: f32 = 0.35;
+const WIDE_DISTANCE_MARGIN: f32 = 0.35;
 const WIDE_BUDGET_FACTOR: u32 = 1000;
 
 /// The result for one query.
@@ -26,7 +26,7 @@ pub(crate) struct ProbeResult {
     /// For each of `MEASURED_NEIGHBOR_COUNTS`.
     pub measurements: [Measurement; 2],
     /// The true neighbors that any of the searches has missed. Sorted and distinct.
-    pub missed_nodes: Vec<NodeId>,
+    pub missed_nodes: Vec<SlotIndex>,
     /// `None` without fine codes. The searches above use exact distances.
     pub fine_miss_rates: Option<FineMissRates>,
     pub vector_hash: u64,
@@ -49,10 +49,10 @@ pub(crate) struct Prober<'a> {
 
 struct ProbeQuery<'a> {
     vector: &'a [u8],
-    source_node: Option<NodeId>,
+    source_node: Option<SlotIndex>,
     /// Set if there is a filter.
     request: Option<SearchRequest>,
-    missed_nodes: Vec<NodeId>,
+    missed_nodes: Vec<SlotIndex>,
 }
 
 impl Prober<'_> {
@@ -64,7 +64,7 @@ impl Prober<'_> {
         &mut self,
         vector: &[u8],
         filter: Filter,
-        source_node: Option<NodeId>,
+        source_node: Option<SlotIndex>,
     ) -> Option<ProbeResult> {
         let mut query = ProbeQuery {
             vector,
@@ -144,7 +144,7 @@ impl Prober<'_> {
             vector: query.vector,
             result_count: neighbor_count,
             effort: WIDE_EFFORT,
-            slack: WIDE_SLACK,
+            distance_margin: WIDE_DISTANCE_MARGIN,
             budget,
             escalation_budget: budget,
             excluded: query.source_node,
@@ -173,7 +173,7 @@ impl Prober<'_> {
         let mut count_misses = |levels| {
             let found = self.find_neighbors(query, levels, neighbor_count, false)?;
             let miss_count = count_missed_neighbors(table, truth, &found);
-            let is_missed = |&node: &NodeId| found.iter().all(|found| found.node != node);
+            let is_missed = |&node: &SlotIndex| found.iter().all(|found| found.node != node);
             if miss_count > 0 {
                 (query.missed_nodes).extend(list_live_nodes(table, truth).filter(is_missed));
             }
@@ -266,7 +266,7 @@ impl Prober<'_> {
     }
 }
 
-fn list_live_nodes(table: &Table, neighbors: &[Neighbor]) -> impl Iterator<Item = NodeId> {
+fn list_live_nodes(table: &Table, neighbors: &[Neighbor]) -> impl Iterator<Item = SlotIndex> {
     (neighbors.iter().map(|neighbor| neighbor.node)).filter(|&node| table.get_label(node).is_some())
 }
 

@@ -9,7 +9,7 @@ use crate::selection::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::sync::LazyLock;
-use vecgraft_model::{Metric, NodeId, TableId};
+use vecgraft_model::{Metric, SlotIndex, TableId};
 use vecgraft_state::effort::*;
 
 const TARGET_RECALL: f32 = 0.97;
@@ -224,7 +224,7 @@ fn create_window(measurements: &[Measurement]) -> QueryWindow {
         window.measure_due_query(version, |_| {
             Some(ProbeResult {
                 measurements: [measurement; 2],
-                missed_nodes: vec![NodeId(0)],
+                missed_nodes: vec![SlotIndex(0)],
                 fine_miss_rates: Default::default(),
                 vector_hash: index as u64,
                 sketch,

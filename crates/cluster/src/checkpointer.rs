@@ -36,7 +36,7 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
         // A node cannot vote or lead until it is recoverable, so that checkpoint runs at full speed.
         // `VOTER ADD` or `FAILOVER FORCE` can reach a read replica during its first checkpoint.
         let is_awaited = || {
-            context.get_role() != Role::Observer
+            context.get_role() != Role::ReadReplica
                 || context.local.is_stopping.load(Relaxed)
                 || context.local.get_lifecycle().promotion_index.is_some()
         };
@@ -92,9 +92,9 @@ fn report_full_log(context: &Context, lifecycle: &Lifecycle) {
 /// Waits for the first checkpoint after a sync, without which the next start would sync again.
 pub(crate) async fn finish_first_checkpoint(context: &Context) {
     context.local.is_stopping.store(true, Relaxed);
-    let is_observer = context.get_role() == Role::Observer;
+    let is_read_replica = context.get_role() == Role::ReadReplica;
     let is_finished = |lifecycle: &Lifecycle| {
-        lifecycle.is_recoverable || !lifecycle.needs_checkpoint(is_observer, || false)
+        lifecycle.is_recoverable || !lifecycle.needs_checkpoint(is_read_replica, || false)
     };
     if context.config.data_directory.is_some() {
         let checkpoint = context.local.wait_for_lifecycle(is_finished);
@@ -123,7 +123,7 @@ fn is_checkpoint_due(context: &Context, lifecycle: &Lifecycle) -> bool {
         return false;
     };
     checkpoints.reserve_space(store, &context.log);
-    lifecycle.needs_checkpoint(context.get_role() == Role::Observer, || {
+    lifecycle.needs_checkpoint(context.get_role() == Role::ReadReplica, || {
         context
             .log
             .has_damage_before(lifecycle.progress.cursor.log_index)

@@ -168,7 +168,7 @@ async fn watch_role(context: Arc<Context>) {
     loop {
         let role = status.borrow_and_update().role;
         context.log.set_fsync_mode(match role {
-            Role::Observer => FsyncMode::Lazy,
+            Role::ReadReplica => FsyncMode::Lazy,
             _ if context.is_only_voter() => FsyncMode::EagerWithStatus,
             _ => FsyncMode::Eager,
         });

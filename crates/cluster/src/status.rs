@@ -28,7 +28,7 @@ impl Context {
         let prefers_reported = match consensus.role {
             Role::Leader { .. } | Role::Follower => false,
             Role::Recovering => self.topology.get_primary().is_some(),
-            Role::Observer => !reported_voters.is_empty(),
+            Role::ReadReplica => !reported_voters.is_empty(),
         };
         match prefers_reported {
             true => reported_voters,
@@ -124,7 +124,7 @@ impl Context {
             {
                 NodeRole::Primary
             }
-            Role::Observer => NodeRole::ReadReplica,
+            Role::ReadReplica => NodeRole::ReadReplica,
             _ => NodeRole::Voter,
         };
         let memory_excess =
@@ -180,7 +180,7 @@ impl Context {
             is_recovering: match consensus.role {
                 Role::Recovering => true,
                 Role::Leader { .. } | Role::Follower => !lifecycle.is_voting(),
-                Role::Observer => false,
+                Role::ReadReplica => false,
             },
             state,
             is_ready: false,

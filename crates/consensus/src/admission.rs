@@ -1,4 +1,4 @@
-//! The leader's side of membership: verdicts on nodes that ask to join, and membership changes.
+//! The leader's side of membership: responses to nodes that ask to join, and membership changes.
 //!
 //! Invariants: a session joins only if its committed entries are a prefix of the leader's log. A
 //! voter is told to give up its log or its vote only after a quorum has committed a new entry.
@@ -8,7 +8,7 @@ use crate::entry::{LogId, Membership, Payload, SessionId};
 use crate::error::OperatorError;
 use crate::log_relation::{LogRelation, compare_log};
 use crate::membership::{Addresses, begin_change, finish_change, is_joint, list_addresses};
-use crate::message::Verdict;
+use crate::message::JoinResponse;
 use crate::peer_state::PeerState;
 use crate::session::Session;
 use openraft::Precondition;
@@ -19,7 +19,10 @@ pub fn is_configured(session: &Session, address: &str) -> bool {
     list_addresses(&finish_change(session.get_membership().membership())).contains(address)
 }
 
-pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict, OperatorError> {
+pub async fn admit_voter(
+    context: &Context,
+    peer: &PeerState,
+) -> Result<JoinResponse, OperatorError> {
     let session = context.get_leading_session()?;
     let own = context.read_peer_state().await?;
     if peer.conflicts_with(own.history) || peer.supersedes(own.history) {
@@ -29,7 +32,7 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
         )));
     }
     if own.is_sibling(peer) {
-        return Ok(Verdict::Diverged);
+        return Ok(JoinResponse::Diverged);
     }
     let names_peer = own.knows_voter(&peer.address) || own.has_removed(peer);
     let relation = compare_log(context, &own, peer).await?;
@@ -44,7 +47,7 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
     let is_diverged = relation == LogRelation::Diverged || has_forked;
     // Unless this log names the peer, nothing shows which of the two has the old disk.
     if is_diverged && !(has_forked && peer.is_voter && names_peer) {
-        return Ok(Verdict::Diverged);
+        return Ok(JoinResponse::Diverged);
     }
     let is_expected = || {
         is_configured(&session, &peer.address)
@@ -55,18 +58,18 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
         true => report.is_some_and(|report| report.needs_snapshot),
         false => relation == LogRelation::Disconnected,
     };
-    let verdict = match peer.session {
-        _ if is_diverged => Verdict::Forked,
+    let join_response = match peer.session {
+        _ if is_diverged => JoinResponse::Forked,
         // This node's disk is from a time at which the peer was no voter.
         _ if !is_expected()
             && peer.history == own.history
             && peer.committed_revision > own.ancestry.revision =>
         {
-            return Ok(Verdict::Diverged);
+            return Ok(JoinResponse::Diverged);
         }
-        _ if !is_expected() => Verdict::NotVoter,
-        _ if peer.is_following => return Ok(Verdict::Follow),
-        _ if peer.needs_following || is_disconnected => Verdict::Follow,
+        _ if !is_expected() => JoinResponse::NotVoter,
+        _ if peer.is_following => return Ok(JoinResponse::Follow),
+        _ if peer.needs_following || is_disconnected => JoinResponse::Follow,
         Some(peer_session) if peer_session.generation == session.generation => {
             let _guard = session.membership_lock.lock().await;
             // A removal may have held the lock.
@@ -79,14 +82,14 @@ pub async fn admit_voter(context: &Context, peer: &PeerState) -> Result<Verdict,
             let addresses = Addresses::from([peer.address.clone()]);
             change_membership(&session, &addresses, Some((peer_session.id, &peer.address))).await?;
             session.invited_addresses.lock().remove(&peer.address);
-            return Ok(Verdict::Joined);
+            return Ok(JoinResponse::Joined);
         }
-        _ => return Ok(Verdict::StartSession),
+        _ => return Ok(JoinResponse::StartSession),
     };
-    // This proves that the verdict comes from the current leader.
+    // This proves that the response comes from the current leader.
     match session.commit_barrier().await {
         // A successor may have committed the barrier with the help of the peer.
-        Ok((leader_id, _)) if leader_id == session.get_leader_id() => Ok(verdict),
+        Ok((leader_id, _)) if leader_id == session.get_leader_id() => Ok(join_response),
         _ => Err(OperatorError::NotLeader),
     }
 }

@@ -70,9 +70,9 @@ pub async fn watch_disk(context: Arc<Context>, session: Arc<Session>) {
             sync_time = Instant::now();
         }
         previous = bounds;
-        let has_room = |report: Report| !report.fitness.is_space_low;
+        let has_capacity = |report: Report| !report.health.is_space_low;
         let is_full =
-            is_space_low && !context.log.has_space() && has_other_quorum(&session, has_room);
+            is_space_low && !context.log.has_space() && has_other_quorum(&session, has_capacity);
         let next_tick = sleep(TICK_INTERVAL);
         // A pause of this process is one sample like any other.
         if !session.raft.is_leader() {
@@ -99,7 +99,7 @@ pub async fn watch_disk(context: Arc<Context>, session: Arc<Session>) {
 fn has_other_quorum(session: &Session, is_counted: impl Fn(Report) -> bool) -> bool {
     is_write_quorum(session.get_membership().membership(), |id| {
         let report = session.get_report(id).filter(|_| id != session.id);
-        report.is_some_and(|r| r.fitness.readiness == Readiness::CaughtUp && is_counted(r))
+        report.is_some_and(|r| r.health.readiness == Readiness::CaughtUp && is_counted(r))
     })
 }
 

@@ -152,13 +152,13 @@ impl DurableState {
     /// Keeps `commit` if it changes the cluster, the history or the voters. Other commits are not
     /// worth an fsync.
     pub fn record_commit(&mut self, commit: Option<&KnownCommit>) {
-        let is_news = |commit: &&KnownCommit| {
+        let changes_known_commit = |commit: &&KnownCommit| {
             self.known_commit.as_ref().is_none_or(|known| {
                 (known.history != commit.history || known.voters != commit.voters)
                     && !self.is_outdated(commit)
             })
         };
-        let Some(commit) = commit.filter(is_news) else {
+        let Some(commit) = commit.filter(changes_known_commit) else {
             return;
         };
         self.seen_voters.extend(commit.voters.iter().cloned());

@@ -8,7 +8,7 @@ use crate::disk_health::DiskFault;
 use crate::entry::SessionId;
 use crate::error::OperatorError;
 use crate::membership::finish_change;
-use crate::message::{Fitness, Readiness};
+use crate::message::{Readiness, VoterHealth};
 use crate::raft_clock::scale_timeout;
 use crate::session::Session;
 use std::time::Duration;
@@ -36,11 +36,11 @@ pub enum Plan {
     HandOver(SessionId, Option<DiskFault>),
 }
 
-/// Returns the voters other than this one, with their recently reported fitness.
-fn list_followers(session: &Session) -> Vec<(SessionId, Option<Fitness>)> {
+/// Returns the voters other than this one, with their recently reported health.
+fn list_followers(session: &Session) -> Vec<(SessionId, Option<VoterHealth>)> {
     let membership = finish_change(session.get_membership().membership());
     let ids = membership.voter_ids().filter(|id| *id != session.id);
-    ids.map(|id| (id, session.get_report(id).map(|report| report.fitness)))
+    ids.map(|id| (id, session.get_report(id).map(|report| report.health)))
         .collect()
 }
 
@@ -49,19 +49,19 @@ fn choose_successor(session: &Session) -> Option<(SessionId, bool)> {
     let candidates = list_followers(session).into_iter().filter_map(|(id, _)| {
         let report = session.get_report(id)?;
         let rank = (
-            report.fitness.holds_shared_graph,
-            !report.fitness.is_space_low,
-            !report.fitness.is_disk_suspect,
+            report.health.holds_shared_graph,
+            !report.health.is_space_low,
+            !report.health.is_disk_suspect,
             report.synced_index,
             report.received_at,
         );
-        (report.fitness.readiness == Readiness::CaughtUp).then_some((rank, id))
+        (report.health.readiness == Readiness::CaughtUp).then_some((rank, id))
     });
     candidates.max().map(|(rank, id)| (id, rank.0))
 }
 
 /// True if a voter would keep the leadership that this one gives up because of `fault`.
-fn is_fitter(other: Fitness, own: Fitness, fault: DiskFault) -> bool {
+fn is_healthier(other: VoterHealth, own: VoterHealth, fault: DiskFault) -> bool {
     let would_hand_back = own.holds_shared_graph && !other.holds_shared_graph;
     let may_be_as_slow = fault == DiskFault::Slow && other.is_disk_suspect;
     !would_hand_back && !may_be_as_slow && !other.is_space_low
@@ -69,12 +69,12 @@ fn is_fitter(other: Fitness, own: Fitness, fault: DiskFault) -> bool {
 
 /// Decides whether this node should lead, `elapsed` after its election.
 pub fn plan_handover(context: &Context, session: &Session, elapsed: Duration) -> Plan {
-    let own = context.get_fitness(session);
+    let own = context.get_health(session);
     let is_available = own.readiness != Readiness::Unavailable;
     let successor = choose_successor(session);
     let disk_fault = context.volatile.lock().disk.fault;
     if let (Some(fault), Some((id, _))) = (disk_fault, successor)
-        && (session.get_report(id)).is_some_and(|report| is_fitter(report.fitness, own, fault))
+        && (session.get_report(id)).is_some_and(|report| is_healthier(report.health, own, fault))
     {
         return Plan::HandOver(id, Some(fault));
     }
@@ -92,11 +92,11 @@ pub fn plan_handover(context: &Context, session: &Session, elapsed: Duration) ->
         _ if !is_available || own.holds_shared_graph => return Plan::Lead,
         _ => {}
     }
-    let may_become_successor = |(_, fitness): (SessionId, Option<Fitness>)| match fitness {
+    let may_become_successor = |(_, health): (SessionId, Option<VoterHealth>)| match health {
         None => elapsed < scale_timeout(REPORT_TIMEOUT),
-        Some(fitness) => {
-            fitness.holds_shared_graph
-                && fitness.readiness == Readiness::Lagging
+        Some(health) => {
+            health.holds_shared_graph
+                && health.readiness == Readiness::Lagging
                 && elapsed < CATCH_UP_TIMEOUT
         }
     };
@@ -116,7 +116,7 @@ pub async fn replace_stalled_leader(context: &Context, session: &Session) {
         let report = session
             .get_report(id)
             .filter(|report| !report.needs_snapshot)?;
-        Some((report.fitness.first_index, id))
+        Some((report.health.first_index, id))
     });
     let own_index = context.log.get_bounds().first_index;
     let successor = candidates.min().filter(|(index, _)| *index < own_index);
@@ -135,7 +135,7 @@ async fn wait_for_successor(session: &Session, target: Option<&NodeAddress>) {
         let candidates = list_followers(session)
             .into_iter()
             .filter(|(id, _)| target.is_none() || membership.get_node(id) == target);
-        let readiness = candidates.filter_map(|(_, fitness)| Some(fitness?.readiness));
+        let readiness = candidates.filter_map(|(_, health)| Some(health?.readiness));
         readiness
             .max()
             .is_some_and(|best| best < Readiness::CaughtUp)
@@ -169,15 +169,15 @@ pub async fn transfer_leadership(
             let membership = session.get_membership();
             let mut followers = list_followers(&session).into_iter();
             match followers.find(|(id, _)| membership.get_node(id) == Some(&address)) {
-                Some((id, Some(fitness))) if fitness.readiness == Readiness::CaughtUp => {
-                    (id, fitness.holds_shared_graph)
+                Some((id, Some(health))) if health.readiness == Readiness::CaughtUp => {
+                    (id, health.holds_shared_graph)
                 }
                 Some(_) => return refuse(format!("the voter {address} is not caught up")),
                 None => return refuse(format!("{address} is not a voter")),
             }
         }
     };
-    let own = context.get_fitness(&session);
+    let own = context.get_health(&session);
     if !holds_shared_graph && own.holds_shared_graph && own.readiness != Readiness::Unavailable {
         return refuse(
             "the successor has rebuilt its graph and would hand leadership back".to_owned(),

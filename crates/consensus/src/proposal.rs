@@ -51,7 +51,7 @@ fn has_write_quorum(session: &Session, is_counted: impl Fn(Report) -> bool) -> b
 
 fn has_available_quorum(session: &Session) -> bool {
     has_write_quorum(session, |report| {
-        report.fitness.readiness != Readiness::Unavailable
+        report.health.readiness != Readiness::Unavailable
     })
 }
 

@@ -2,7 +2,7 @@
 
 use crate::control_channels::ControlChannels;
 use crate::entry::{Entry, RaftTypes, SessionId, Vote};
-use crate::message::{AppendOutcome, Fitness, RaftRequest, Readiness, Request, Response};
+use crate::message::{AppendOutcome, RaftRequest, Readiness, Request, Response, VoterHealth};
 use crate::network::{CallResult, Channel, Network, describe_failure};
 use crate::raft_clock::scale_call_timeout;
 use crate::raft_storage::PURGED_TERM;
@@ -40,22 +40,22 @@ pub struct Report {
     pub received_at: Instant,
     pub synced_index: LogIndex,
     /// The greatest index that a response with `Readiness::CaughtUp` has matched. Heartbeats and
-    /// appends use separate connections, so `fitness` can be older than `synced_index`.
+    /// appends use separate connections, so `health` can be older than `synced_index`.
     caught_up_index: LogIndex,
-    pub fitness: Fitness,
+    pub health: VoterHealth,
     /// The leader has purged the follower's next entry.
     pub needs_snapshot: bool,
 }
 
 impl Report {
-    fn new(term: u64, synced_index: LogIndex, fitness: Fitness) -> Self {
-        let is_caught_up = fitness.readiness == Readiness::CaughtUp;
+    fn new(term: u64, synced_index: LogIndex, health: VoterHealth) -> Self {
+        let is_caught_up = health.readiness == Readiness::CaughtUp;
         Self {
             term,
             received_at: Instant::now(),
             synced_index,
             caught_up_index: if is_caught_up { synced_index } else { 0 },
-            fitness,
+            health,
             needs_snapshot: false,
         }
     }
@@ -74,7 +74,7 @@ impl Report {
 
     /// True if the follower counts toward the acknowledgement of entry `index`.
     pub fn is_caught_up_holder(&self, index: LogIndex) -> bool {
-        self.caught_up_index >= index && self.fitness.readiness == Readiness::CaughtUp
+        self.caught_up_index >= index && self.health.readiness == Readiness::CaughtUp
     }
 }
 
@@ -175,8 +175,8 @@ impl RaftClient {
         };
         async move {
             match call.await {
-                Ok(Response::Append { outcome, fitness }) => {
-                    Ok(self.record_outcome(term, outcome, fitness))
+                Ok(Response::Append { outcome, health }) => {
+                    Ok(self.record_outcome(term, outcome, health))
                 }
                 result => Err(RPCError::Unreachable(create_error(result))),
             }
@@ -187,7 +187,7 @@ impl RaftClient {
         &self,
         term: u64,
         outcome: AppendOutcome,
-        fitness: Fitness,
+        health: VoterHealth,
     ) -> AppendResult<RaftTypes> {
         let log_id = match outcome {
             AppendOutcome::Matched(log_id) => log_id,
@@ -199,7 +199,7 @@ impl RaftClient {
                 });
             }
         };
-        let report = Report::new(term, log_id.map_or(0, |log_id| log_id.index), fitness);
+        let report = Report::new(term, log_id.map_or(0, |log_id| log_id.index), health);
         self.reports.send_modify(|reports| {
             let previous = reports.entry(self.session_id).or_insert(report);
             previous.merge_report(report);
@@ -319,14 +319,14 @@ mod tests {
     }
 
     fn create_report(term: u64, synced_index: LogIndex, readiness: Readiness) -> Report {
-        let fitness = Fitness {
+        let health = VoterHealth {
             readiness,
             holds_shared_graph: true,
             first_index: 1,
             is_space_low: false,
             is_disk_suspect: false,
         };
-        Report::new(term, synced_index, fitness)
+        Report::new(term, synced_index, health)
     }
 
     #[test]

@@ -159,7 +159,7 @@ pub async fn remove_voters(context: &Context, addresses: Addresses) -> Result<()
             .max_by_key(|(id, _)| {
                 session
                     .get_report(**id)
-                    .map(|report| report.fitness.holds_shared_graph)
+                    .map(|report| report.health.holds_shared_graph)
             })
             .map(|(_, address)| address.clone());
         let leader_address = transfer_leadership(context, successor).await?;

@@ -224,7 +224,7 @@ async fn refuse_to_start_a_replica_directory_as_a_lone_primary() {
     let replica = Node::start(&listeners[0], &[], directory.path())
         .await
         .unwrap();
-    assert_eq!(replica.get_role(), Role::Observer);
+    assert_eq!(replica.get_role(), Role::ReadReplica);
     replica.stop().await;
     let result = Node::start(&listeners[0], &addresses, directory.path()).await;
     assert!(matches!(result, Err(StartError::ReplicaDirectory { .. })));

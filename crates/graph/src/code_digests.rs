@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use vecgraft_distance::CodeLine;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Slots that one task hashes: about 50 µs of work.
@@ -47,7 +47,7 @@ fn hash_lines(node: u32, lines: impl Iterator<Item = [u8; size_of::<CodeLine>()]
 }
 
 /// Returns the hash that the slot has once `vector` is written to it.
-pub(crate) fn hash_new_code(codes: &CodeTable, node: NodeId, vector: &[u8]) -> u64 {
+pub(crate) fn hash_new_code(codes: &CodeTable, node: SlotIndex, vector: &[u8]) -> u64 {
     let code = codes.create_code_buffer();
     codes.encode_vector(vector, &code);
     hash_code(node.0, &code)
@@ -166,7 +166,7 @@ impl PlannedGraph<'_> {
         preamble: &Preamble,
         recoded_bytes: &[u8],
         released_nodes: &[u32],
-        inserts: &[(NodeId, &[u8])],
+        inserts: &[(SlotIndex, &[u8])],
         hash_insert: impl Fn(&CodeTable, usize) -> u64 + Sync,
     ) -> CodeDigests {
         let (view, is_used) = (&*self.view, |node| self.get_state_byte(node) != FREE);
@@ -179,10 +179,11 @@ impl PlannedGraph<'_> {
                 self.hash_stored_code(codes, node)
             });
         }
-        let count_insert = |mut digests: CodeDigests, (index, (node, _)): (usize, &(NodeId, _))| {
-            digests.count_slot(view, node.0, true, |codes| hash_insert(codes, index));
-            digests
-        };
+        let count_insert =
+            |mut digests: CodeDigests, (index, (node, _)): (usize, &(SlotIndex, _))| {
+                digests.count_slot(view, node.0, true, |codes| hash_insert(codes, index));
+                digests
+            };
         let insert_digests = (inserts
             .par_iter()
             .enumerate()

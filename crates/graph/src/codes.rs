@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_distance::{CodeLine, CodeQuery, EncodeScratch, FineQuantizer, Measure, Quantizer};
 use vecgraft_memory::AtomicTable;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Slots that one task encodes.
 const TASK_SLOT_COUNT: usize = 512;
@@ -152,7 +152,7 @@ impl CodeTable {
     }
 
     /// Sets the codes of the slots from `first_node` to those of the consecutive `vectors`.
-    pub fn set_codes(&self, first_node: NodeId, vectors: &[u8]) {
+    pub fn set_codes(&self, first_node: SlotIndex, vectors: &[u8]) {
         let first_index = first_node.to_index();
         let vector_count = vectors.len() / self.quantizer.get_format().get_byte_count();
         self.lines.reserve_rows(first_index + vector_count);
@@ -167,14 +167,14 @@ pub fn visit_used_vectors(
     slots: Range<u32>,
     rows: &Rows,
     vectors: &dyn VectorSource,
-    visit: impl Fn(NodeId, &[u8]) + Sync,
+    visit: impl Fn(SlotIndex, &[u8]) + Sync,
 ) {
     let end = slots.end;
     let starts = slots.into_par_iter().step_by(TASK_SLOT_COUNT);
     starts.for_each(|start| {
         let task_slots = (start..end).take(TASK_SLOT_COUNT);
         let used_slots = task_slots.filter(|&node| rows.get_state(node) != FREE);
-        let nodes = Vec::from_iter(used_slots.map(NodeId));
+        let nodes = Vec::from_iter(used_slots.map(SlotIndex));
         vectors.visit_vectors(&nodes, &mut Vec::new(), &mut |index, vector| {
             visit(nodes[index], vector)
         });

@@ -14,7 +14,7 @@ use crate::{FineDistances, GraphVersion, PinnedGraph, SlotCounts, SlotState, Vec
 use arc_swap::ArcSwap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock};
-use vecgraft_model::{NodeId, VectorOptions};
+use vecgraft_model::{SlotIndex, VectorOptions};
 
 /// The entry points that are a uniform sample.
 pub(crate) const SAMPLED_POINT_COUNT: usize = 256;
@@ -112,7 +112,7 @@ impl Graph {
             return bands.clone();
         }
         // A read can suspend a search, so it must not happen within `get_or_init`.
-        let nodes = Vec::from_iter(view.entry_points.iter().copied().map(NodeId));
+        let nodes = Vec::from_iter(view.entry_points.iter().copied().map(SlotIndex));
         let norms = (pinned.and_then(|pinned| FineDistances::measure_norms(self, pinned, &nodes)))
             .unwrap_or_else(|| read_norms(self.config.format, &view.entry_points, vectors));
         let bands = Arc::new(NormBands::new(view.get_sampled_points().len(), norms));
@@ -131,19 +131,19 @@ impl Graph {
     }
 
     /// Lists the used slots to which `node` has links.
-    pub fn list_linked_nodes(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+    pub fn list_linked_nodes(&self, node: SlotIndex) -> impl Iterator<Item = SlotIndex> {
         let (rows, is_used) = (&self.rows, |&node: &u32| self.rows.get_state(node) != FREE);
         let list_links = |node| rows.list_neighbors(node).chain(rows.get_ring_link(node));
         let linked_nodes = Some(node.0)
             .filter(is_used)
             .into_iter()
             .flat_map(list_links);
-        linked_nodes.filter(is_used).map(NodeId)
+        linked_nodes.filter(is_used).map(SlotIndex)
     }
 
     /// Returns `Free` for a slot that is out of range.
     #[inline]
-    pub fn get_state(&self, node: NodeId) -> SlotState {
+    pub fn get_state(&self, node: SlotIndex) -> SlotState {
         SlotState::from_byte(self.rows.get_state(node.0))
     }
 
@@ -187,13 +187,13 @@ impl Graph {
     }
 
     /// Lists the slots to use for inserts: free ones, then new ones. Changes nothing.
-    pub fn list_free_slots(&self) -> impl Iterator<Item = NodeId> + '_ {
+    pub fn list_free_slots(&self) -> impl Iterator<Item = SlotIndex> + '_ {
         self.read_applied().list_free_slots()
     }
 
     /// Computes the code of a slot. Call it with every write to the vector table, before the
     /// `apply` that makes the slot live. Calls for distinct slots may run in parallel.
-    pub fn set_code(&self, node: NodeId, vector: &[u8]) {
+    pub fn set_code(&self, node: SlotIndex, vector: &[u8]) {
         if self.rows.get_state(node.0) != FREE {
             self.store_code_digests(None);
         }
@@ -202,7 +202,7 @@ impl Graph {
 
     /// Computes the codes of the consecutive vectors of the slots from `first_node`, on this thread.
     /// Unlike `set_code` it is for a load or a redo, whose code digests cover these vectors already.
-    pub fn set_codes(&self, first_node: NodeId, vectors: &[u8]) {
+    pub fn set_codes(&self, first_node: SlotIndex, vectors: &[u8]) {
         let view = self.view.load();
         for codes in view.list_code_tables() {
             codes.set_codes(first_node, vectors);

@@ -22,7 +22,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicUsize, fence};
 use std::sync::{Arc, OnceLock};
 use vecgraft_distance::CodeLine;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Merging one link of a step takes about as long as this many lookups in it.
 const LOOKUPS_PER_MERGED_LINK: usize = 8;
@@ -107,8 +107,9 @@ impl GraphVersion {
     }
 
     /// Lists the slots that the next delta has freed.
-    pub fn list_freed_slots(&self) -> impl Iterator<Item = NodeId> {
-        (self.get_step().into_iter()).flat_map(|step| step.freed_nodes.iter().copied().map(NodeId))
+    pub fn list_freed_slots(&self) -> impl Iterator<Item = SlotIndex> {
+        (self.get_step().into_iter())
+            .flat_map(|step| step.freed_nodes.iter().copied().map(SlotIndex))
     }
 }
 
@@ -343,15 +344,15 @@ impl PinnedGraph {
     }
 
     #[inline]
-    pub fn is_live(&self, node: NodeId) -> bool {
+    pub fn is_live(&self, node: SlotIndex) -> bool {
         self.read_state(node.0) == LIVE
     }
 
     /// Replaces `nodes` by the live ones among `slots`.
-    pub fn list_live_nodes(&self, slots: Range<u32>, nodes: &mut Vec<NodeId>) {
+    pub fn list_live_nodes(&self, slots: Range<u32>, nodes: &mut Vec<SlotIndex>) {
         let rows = &self.graph.rows;
         nodes.clear();
-        nodes.extend((slots.clone().filter(|&node| rows.is_live(node))).map(NodeId));
+        nodes.extend((slots.clone().filter(|&node| rows.is_live(node))).map(SlotIndex));
         if self.read_new_steps().is_none() {
             return;
         }
@@ -360,7 +361,7 @@ impl PinnedGraph {
         let get_old_state = |node| replaced.as_ref()?.states.get(&node).copied();
         let is_live = |&(node, state): &(u32, u8)| get_old_state(node).unwrap_or(state) == LIVE;
         nodes.clear();
-        nodes.extend((slots.zip(states).filter(is_live)).map(|(node, _)| NodeId(node)));
+        nodes.extend((slots.zip(states).filter(is_live)).map(|(node, _)| SlotIndex(node)));
     }
 
     /// Replaces `cells`, the current ones of `nodes`, by those at the version if the nodes were live then.

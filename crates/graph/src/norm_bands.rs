@@ -8,7 +8,7 @@
 use crate::VectorSource;
 use crate::rows::mix_bits;
 use vecgraft_distance::{ExactQuery, Measure};
-use vecgraft_model::{NodeId, VectorFormat};
+use vecgraft_model::{SlotIndex, VectorFormat};
 
 /// The largest ratio of the norms of two entry points in one band.
 const BAND_NORM_RATIO: f32 = std::f32::consts::SQRT_2;
@@ -84,7 +84,7 @@ impl NormBands {
 
 pub fn read_norms(format: VectorFormat, nodes: &[u32], vectors: &dyn VectorSource) -> Vec<f32> {
     let (nodes, mut norms) = (
-        Vec::from_iter(nodes.iter().copied().map(NodeId)),
+        Vec::from_iter(nodes.iter().copied().map(SlotIndex)),
         Vec::new(),
     );
     vectors.visit_vectors(&nodes, &mut Vec::new(), &mut |_, vector| {

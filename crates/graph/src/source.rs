@@ -1,13 +1,13 @@
 //! The interface through which a graph reads full-precision vectors.
 
 use vecgraft_distance::ExactQuery;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Read access to the full-precision vectors of live and dead slots.
 pub trait VectorSource: Sync {
     /// Returns the bytes of `node`, borrowed from the source or read into `buffer`. A source that
     /// fails to read records the failure itself and returns any bytes of the right length.
-    fn read_vector<'a>(&'a self, node: NodeId, buffer: &'a mut Vec<u8>) -> &'a [u8];
+    fn read_vector<'a>(&'a self, node: SlotIndex, buffer: &'a mut Vec<u8>) -> &'a [u8];
 
     /// Returns whether a read has failed, so that the caller will discard a search's results.
     fn has_failed(&self) -> bool {
@@ -15,13 +15,13 @@ pub trait VectorSource: Sync {
     }
 
     /// Announces a `read_vector` call.
-    fn prefetch_vector(&self, _node: NodeId) {}
+    fn prefetch_vector(&self, _node: SlotIndex) {}
 
     /// Calls `visit(index, vector)` once for each `nodes[index]`, in order. A source on disk
     /// overrides this to overlap the reads.
     fn visit_vectors(
         &self,
-        nodes: &[NodeId],
+        nodes: &[SlotIndex],
         buffer: &mut Vec<u8>,
         visit: &mut dyn FnMut(usize, &[u8]),
     ) {
@@ -41,7 +41,7 @@ pub trait VectorSource: Sync {
     fn measure_vectors(
         &self,
         query: &ExactQuery,
-        nodes: &[NodeId],
+        nodes: &[SlotIndex],
         buffer: &mut Vec<u8>,
         visit: &mut dyn FnMut(usize, f32),
     ) {
@@ -52,7 +52,7 @@ pub trait VectorSource: Sync {
 }
 
 /// Returns the vectors of `nodes`, concatenated.
-pub fn collect_vectors(vectors: &dyn VectorSource, nodes: &[NodeId]) -> Vec<u8> {
+pub fn collect_vectors(vectors: &dyn VectorSource, nodes: &[SlotIndex]) -> Vec<u8> {
     let mut bytes = Vec::new();
     vectors.visit_vectors(nodes, &mut Vec::new(), &mut |_, vector| {
         bytes.extend_from_slice(vector)

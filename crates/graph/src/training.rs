@@ -19,7 +19,7 @@ use vecgraft_distance::{
     CodeLayout, CodeLine, CodeQuery, CodeShape, DistancePredictions, EncodeScratch, ExactQuery,
     Measure, Quantizer, TrainingSample, is_outside_basis,
 };
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// A smaller graph is searched by exact distance.
 const MIN_LIVE_COUNT: u32 = 1024;
@@ -302,7 +302,7 @@ fn train_shortest_code(
 
 /// Returns the `test_nodes` that are not in `sample_nodes`, or all if those are too few. A basis can
 /// hold the sampled vectors of a small group without holding the group's next ones.
-fn hold_out_nodes(test_nodes: Vec<NodeId>, sample_nodes: &[NodeId]) -> Vec<NodeId> {
+fn hold_out_nodes(test_nodes: Vec<SlotIndex>, sample_nodes: &[SlotIndex]) -> Vec<SlotIndex> {
     let sampled_nodes: HashSet<_> = sample_nodes.iter().collect();
     let mut unseen_nodes = test_nodes.clone();
     unseen_nodes.retain(|node| !sampled_nodes.contains(node));
@@ -317,7 +317,7 @@ fn create_lines(line_count: usize) -> Vec<CodeLine> {
 }
 
 /// Returns fewer nodes if a concurrent delta deletes most.
-fn sample_live_nodes(graph: &Graph, sample_count: usize, rng: &mut SmallRng) -> Vec<NodeId> {
+fn sample_live_nodes(graph: &Graph, sample_count: usize, rng: &mut SmallRng) -> Vec<SlotIndex> {
     /// Beyond this many slots per live node, listing the live nodes is faster than guessing them.
     const MAX_SPARSITY: u32 = 64;
     let (counts, rows) = (graph.get_counts(), &graph.rows);
@@ -328,13 +328,13 @@ fn sample_live_nodes(graph: &Graph, sample_count: usize, rng: &mut SmallRng) -> 
         return slots
             .take(4 * MAX_SPARSITY as usize * sample_count)
             .filter(|&node| rows.is_live(node))
-            .map(NodeId)
+            .map(SlotIndex)
             .take(sample_count)
             .collect();
     }
-    let live_nodes: Vec<NodeId> = (0..counts.slot_count)
+    let live_nodes: Vec<SlotIndex> = (0..counts.slot_count)
         .filter(|&node| rows.is_live(node))
-        .map(NodeId)
+        .map(SlotIndex)
         .collect();
     live_nodes.sample(rng, sample_count).copied().collect()
 }
@@ -355,11 +355,11 @@ struct Group {
 
 fn sample_groups(graph: &Graph, vectors: &dyn VectorSource, rng: &mut SmallRng) -> Vec<Group> {
     let config = &graph.config;
-    let build_group = |node: NodeId| {
+    let build_group = |node: SlotIndex| {
         let vector = collect_vectors(vectors, &[node]);
         let mut query = ExactQuery::default();
         query.set_vector(get_error_measure(config), config.format, &vector);
-        let nodes: Vec<NodeId> = graph.rows.list_neighbors(node.0).map(NodeId).collect();
+        let nodes: Vec<SlotIndex> = graph.rows.list_neighbors(node.0).map(SlotIndex).collect();
         let mut neighbors = Vec::new();
         vectors.visit_vectors(&nodes, &mut Vec::new(), &mut |_, neighbor| {
             neighbors.push((query.compute_distance(neighbor), neighbor.to_vec()));

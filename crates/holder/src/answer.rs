@@ -8,7 +8,7 @@ use crate::{RecentVersions, Refusal};
 use bytes::Bytes;
 use hashbrown::HashMap;
 use vecgraft_distance::ExactQuery;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_state::Store;
 use vecgraft_state::holders::{VectorQuery, VectorRequest};
 use vecgraft_state::table::Table;
@@ -35,27 +35,27 @@ pub fn answer_request(
         return Err(refusal);
     };
     let (vectors, versions) = (&table.vectors, &request.versions);
-    let node_ids = Vec::from_iter(versions.iter().map(|version| version.node_id));
+    let node_slots = Vec::from_iter(versions.iter().map(|version| version.node_slot));
     let slot_count = table.get_slot_count();
-    if node_ids.iter().any(|node_id| node_id.0 >= slot_count) {
+    if node_slots.iter().any(|node_slot| node_slot.0 >= slot_count) {
         return Err(refusal);
     }
     let mut writer = ItemWriter::new(&table, request)?;
     let is_idle = || store.get_started_index() == log_index;
-    if is_idle() && writer.try_measure_in_place(&node_ids) && is_idle() {
+    if is_idle() && writer.try_measure_in_place(&node_slots) && is_idle() {
         return Ok(writer.items.into());
     }
-    let mut missing_indexes = HashMap::<NodeId, Vec<usize>>::new();
+    let mut missing_indexes = HashMap::<SlotIndex, Vec<usize>>::new();
     let buffer = &mut AlignedBuffer::default();
-    let result = vectors.visit_vectors(&node_ids, buffer, |index, vector| {
+    let result = vectors.visit_vectors(&node_slots, buffer, |index, vector| {
         if !writer.write_if_matching(index, vector) {
-            (missing_indexes.entry(node_ids[index]).or_default()).push(index);
+            (missing_indexes.entry(node_slots[index]).or_default()).push(index);
         }
     });
     result.map_err(|error| Refusal::Failed(error.to_string()))?;
     if !missing_indexes.is_empty() {
-        recent_versions.visit_vectors(&table, |node_id, vector| {
-            if let Some(indexes) = missing_indexes.get_mut(&node_id) {
+        recent_versions.visit_vectors(&table, |node_slot, vector| {
+            if let Some(indexes) = missing_indexes.get_mut(&node_slot) {
                 indexes.retain(|&index| !writer.write_if_matching(index, vector));
             }
         });
@@ -104,7 +104,7 @@ impl<'a> ItemWriter<'a> {
     }
 
     /// Writes all distances without copying a vector. They are wrong if a slot changes meanwhile.
-    fn try_measure_in_place(&mut self, node_ids: &[NodeId]) -> bool {
+    fn try_measure_in_place(&mut self, node_slots: &[SlotIndex]) -> bool {
         let (vectors, items) = (&self.table.vectors, self.items.as_chunks_mut().0);
         let Some(query) = self.query.as_ref().filter(|_| vectors.is_resident()) else {
             return false;
@@ -112,8 +112,8 @@ impl<'a> ItemWriter<'a> {
         let write_item = |index: usize, distance: f32| items[index] = distance.to_le_bytes();
         let buffer = &mut AlignedBuffer::default();
         (self.request.versions.iter())
-            .all(|version| vectors.peek_fingerprint(version.node_id) == version.fingerprint)
-            && (vectors.measure_vectors(query, node_ids, buffer, write_item)).is_ok()
+            .all(|version| vectors.peek_fingerprint(version.node_slot) == version.fingerprint)
+            && (vectors.measure_vectors(query, node_slots, buffer, write_item)).is_ok()
     }
 
     /// Writes item `index` and returns true, if `vector` is the requested version.

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
-use vecgraft_model::{LogIndex, NodeId, TableId};
+use vecgraft_model::{LogIndex, SlotIndex, TableId};
 use vecgraft_state::Store;
 use vecgraft_state::table::Table;
 use vecgraft_state::undo_log::{OldVector, Version};
@@ -141,14 +141,14 @@ impl RecentVersions {
             .cloned()
     }
 
-    pub(crate) fn visit_vectors(&self, table: &Table, mut visit: impl FnMut(NodeId, &[u8])) {
+    pub(crate) fn visit_vectors(&self, table: &Table, mut visit: impl FnMut(SlotIndex, &[u8])) {
         let versions =
             (self.positions.front().into_iter()).flat_map(|(_, first)| iterate_versions(first));
         let old_vectors = versions.filter_map(|version| version.overwritten_vectors.get());
         for (reference, old_vector) in old_vectors.flatten() {
             if let (true, OldVector::Present(vector)) = (reference.table_id == table.id, old_vector)
             {
-                visit(reference.node_id, vector);
+                visit(reference.node_slot, vector);
             }
         }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use vecgraft_holder::*;
-use vecgraft_model::{LogIndex, Metric, NodeId, WriteCommand};
+use vecgraft_model::{LogIndex, Metric, SlotIndex, WriteCommand};
 use vecgraft_state::holders::{VectorQuery, VectorVersion};
 use vecgraft_store::{Store, StoreOptions};
 use vecgraft_transport::Transport;
@@ -80,16 +80,16 @@ fn connect_client(
 
 fn request_all_vectors(store: &Store) -> VectorRequest {
     let table = store.state.read().tables[0].clone();
-    let describe_slot = |node_id| VectorVersion {
-        node_id,
-        fingerprint: table.vectors.get_fingerprint(node_id),
+    let describe_slot = |node_slot| VectorVersion {
+        node_slot,
+        fingerprint: table.vectors.get_fingerprint(node_slot),
     };
     VectorRequest {
         log_index: store.get_cursor().log_index,
         table_id: table.id,
         query: None,
         versions: (0..table.get_slot_count())
-            .map(NodeId)
+            .map(SlotIndex)
             .map(describe_slot)
             .collect(),
     }

@@ -6,9 +6,9 @@ use std::fmt;
 /// Dense slot in a vector table and its graph. It carries no shard bits.
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
 #[repr(transparent)]
-pub struct NodeId(pub u32);
+pub struct SlotIndex(pub u32);
 
-impl NodeId {
+impl SlotIndex {
     #[inline]
     pub fn to_index(self) -> usize {
         self.0 as usize

@@ -25,7 +25,7 @@ const DOCUMENT_OVERHEAD_BYTES: usize = 8;
 const FIELD_OVERHEAD_BYTES: usize = 2;
 /// The longest key version with its flag, and the expiry time of a tombstone.
 const KEY_VERSION_BYTES: usize = 18;
-/// A node id in its document and in the table's change, and the edit of its state in the graph.
+/// A slot index in its document and in the table's change, and the edit of its state in the graph.
 const NODE_BYTES: usize = 12;
 /// The link edits of one graph insert: 5 bytes for each of about 24 links, and 8 for each reverse one.
 const LINK_EDIT_BYTES: usize = 312;
@@ -211,7 +211,9 @@ impl BatchPlan<'_> {
             if first_table_id.is_none_or(|id| !rows.iter().any(|row| row.0 == FilterId::Node(id))) {
                 let had_node =
                     (entry.stored.filter(|_| entry.stored_node_count > 0)).is_some_and(|old| {
-                        first_table_id.and_then(|id| old.find_node_id(id)).is_some()
+                        first_table_id
+                            .and_then(|id| old.find_node_slot(id))
+                            .is_some()
                     });
                 let location = self.overlay.state.keyspace.layout.locate_key(entry.key);
                 let filter_id = FilterId::Slot(index.id, location.stripe_index);

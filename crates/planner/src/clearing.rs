@@ -9,7 +9,7 @@
 use hashbrown::{HashMap, HashSet};
 use std::ops::Range;
 use vecgraft_graph::SlotState;
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_state::store::State;
 use vecgraft_state::table::Table;
 
@@ -49,14 +49,16 @@ impl SlotClearer {
         &mut self,
         state: &State,
         table: &Table,
-        inserts: &[(NodeId, &[u8])],
+        inserts: &[(SlotIndex, &[u8])],
     ) -> Vec<Range<u32>> {
         let mut progress = self.get_progress(state, table);
         let mut ranges = Vec::<Range<u32>>::new();
         if let Some(first_slot) = progress.next_slot {
             let group_length = table.vectors.get_group_slot_count();
-            let inserted_groups: HashSet<_> =
-                (inserts.iter().map(|(node_id, _)| node_id.0 / group_length)).collect();
+            let inserted_groups: HashSet<_> = (inserts
+                .iter()
+                .map(|(node_slot, _)| node_slot.0 / group_length))
+            .collect();
             let end_slot = table.get_slot_count() / group_length * group_length;
             let (mut slot, mut cleared_count) = (first_slot, 0);
             while slot < end_slot
@@ -138,15 +140,15 @@ fn list_clearable_groups(
     inserted_groups: &HashSet<u32>,
 ) -> Vec<u32> {
     let (graph, group_length) = (table.graph.load(), table.vectors.get_group_slot_count());
-    let is_free = |node_id| match &*graph {
-        Some(graph) => graph.get_state(node_id) == SlotState::Free,
-        None => table.get_label(node_id).is_none(),
+    let is_free = |node_slot| match &*graph {
+        Some(graph) => graph.get_state(node_slot) == SlotState::Free,
+        None => table.get_label(node_slot).is_none(),
     };
     let mut starts: Vec<_> = (window.clone().step_by(group_length as usize))
-        .filter(|&start| (start..start + group_length).map(NodeId).all(is_free))
+        .filter(|&start| (start..start + group_length).map(SlotIndex).all(is_free))
         .filter(|start| !inserted_groups.contains(&(start / group_length)))
         .collect();
     let is_half_free = 2 * starts.len() * group_length as usize >= window.len();
-    starts.retain(|&start| is_half_free && !table.vectors.is_slot_released(NodeId(start)));
+    starts.retain(|&start| is_half_free && !table.vectors.is_slot_released(SlotIndex(start)));
     starts
 }

@@ -12,7 +12,7 @@ use crate::payload_tables::is_sparse;
 use crate::sweep::Step;
 use crate::{BatchPlan, MemoryUse};
 use std::collections::BTreeMap;
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_state::catalog::{Catalog, TableEntry};
 use vecgraft_state::decoded_document::estimate_decoded_bytes;
 use vecgraft_state::document::{Document, FieldValue};
@@ -102,7 +102,7 @@ fn find_rewritten_document<'a>(
 ) -> Option<Document<'a>> {
     let document = state
         .keyspace
-        .get_document(table.get_label(NodeId(slot))?)?;
+        .get_document(table.get_label(SlotIndex(slot))?)?;
     (evacuates || is_rewritten(document, table)).then_some(document)
 }
 

@@ -74,7 +74,7 @@ impl BatchPlan<'_> {
             digests.documents = digests.documents.wrapping_add(encoded.digest_change.0);
             for reference in &encoded.releases {
                 let index = find_plan_index(&plans, reference.table_id);
-                plans[index].releases.push(reference.node_id);
+                plans[index].releases.push(reference.node_slot);
             }
         }
         let mut clearer = clearer.filter(|_| self.may_change_graphs());

@@ -114,7 +114,7 @@ impl<'a> BatchPlan<'a> {
     /// Returns the number of fields that existed. Deleting the last field deletes the key.
     pub(crate) fn delete_fields(&mut self, key: &'a [u8], names: &[Bytes]) -> usize {
         let entry_index = self.load_for_edit(key, names.len());
-        let has_room = !self.memory.is_exhausted() && !self.exceeds_batch_growth();
+        let has_capacity = !self.memory.is_exhausted() && !self.exceeds_batch_growth();
         let Some(document) = &mut self.overlay.entries[entry_index].current else {
             return 0;
         };
@@ -127,7 +127,9 @@ impl<'a> BatchPlan<'a> {
         } else if deleted_count > 0 {
             let (catalog, tables) = (&self.overlay.catalog, &self.overlay.state.tables);
             // At a limit, an index that is being backfilled gets the document from the sweep.
-            if has_room || !document.exclusions.is_empty() || is_skipped_by_index(document, catalog)
+            if has_capacity
+                || !document.exclusions.is_empty()
+                || is_skipped_by_index(document, catalog)
             {
                 conform_document(document, catalog, tables, Writer::Client);
             }

@@ -8,7 +8,7 @@ use hashbrown::HashMap;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use vecgraft_graph::NeighborHint;
-use vecgraft_model::{NodeId, TableId, Transaction};
+use vecgraft_model::{SlotIndex, TableId, Transaction};
 use vecgraft_state::Store;
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::table::{Table, find_table};
@@ -30,7 +30,7 @@ impl NeighborHints {
     pub(crate) fn find_hints(
         &self,
         table_id: TableId,
-        inserts: &[(NodeId, &[u8])],
+        inserts: &[(SlotIndex, &[u8])],
     ) -> Vec<Option<&NeighborHint>> {
         if inserts.is_empty() {
             return Vec::new();

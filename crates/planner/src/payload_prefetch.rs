@@ -1,7 +1,7 @@
 //! Starts the disk reads of the payload that a batch will load, which it would otherwise make one by one.
 
 use crate::BatchPlan;
-use vecgraft_model::{DataCommand, NodeId, Transaction, WriteCommand};
+use vecgraft_model::{DataCommand, SlotIndex, Transaction, WriteCommand};
 use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::KeyHash;
 use vecgraft_state::table::Table;
@@ -46,7 +46,7 @@ impl<'a> BatchPlan<'a> {
     ) {
         if (slot as usize).is_multiple_of(PAYLOAD_PREFETCH_COUNT) && self.has_payload_on_disk() {
             let slots = (slot..table.get_slot_count()).take(PAYLOAD_PREFETCH_COUNT);
-            let document_ids = slots.filter_map(|slot| table.get_label(NodeId(slot)));
+            let document_ids = slots.filter_map(|slot| table.get_label(SlotIndex(slot)));
             let mut document_ids = Vec::from_iter(document_ids);
             document_ids.dedup();
             let keyspace = &self.overlay.state.keyspace;
@@ -63,7 +63,7 @@ impl<'a> BatchPlan<'a> {
         slots.dedup();
         for slots in slots.chunk_by(|left, right| left.table_id == right.table_id) {
             if let Some(table) = self.overlay.state.find_table(slots[0].table_id) {
-                (table.vectors).prefetch_from_disk(slots.iter().map(|slot| slot.node_id));
+                (table.vectors).prefetch_from_disk(slots.iter().map(|slot| slot.node_slot));
             }
         }
     }

@@ -79,28 +79,31 @@ impl SlotAllocator<'_, '_> {
             .saturating_mul(SLOTS_PER_FREE_SLOT)
             .saturating_add(BASE_LABEL_COUNT);
         let cursor = self.cursors.entry(table_id).or_default();
-        let node_id = loop {
+        let node_slot = loop {
             if search.free_count == 0
                 || search.read_count >= max_read_count.min(search.applied_count)
             {
                 search.slot_count += 1;
-                break NodeId(search.slot_count - 1);
+                break SlotIndex(search.slot_count - 1);
             }
-            let node_id = NodeId(if *cursor < search.applied_count {
+            let node_slot = SlotIndex(if *cursor < search.applied_count {
                 *cursor
             } else {
                 0
             });
-            (*cursor, search.read_count) = (node_id.0 + 1, search.read_count + 1);
-            if plan.table.get_label(node_id).is_none()
-                && self.pending.find_vector(&plan.table, node_id).is_none()
+            (*cursor, search.read_count) = (node_slot.0 + 1, search.read_count + 1);
+            if plan.table.get_label(node_slot).is_none()
+                && self.pending.find_vector(&plan.table, node_slot).is_none()
             {
                 search.free_count -= 1;
-                break node_id;
+                break node_slot;
             }
         };
-        plan.inserts.push((node_id, Cow::Owned(bytes)));
-        VectorReference { table_id, node_id }
+        plan.inserts.push((node_slot, Cow::Owned(bytes)));
+        VectorReference {
+            table_id,
+            node_slot,
+        }
     }
 
     /// Returns the index of the new search.

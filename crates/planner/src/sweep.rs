@@ -14,7 +14,7 @@ use crate::memory::exceeds_text_limit;
 use crate::payload_upgrade::can_upgrade_payload;
 use crate::{BatchPlan, MemoryUse};
 use std::collections::{BTreeSet, VecDeque};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_state::catalog::{Catalog, CatalogVersion, IndexId};
 use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::SlotAddress;
@@ -393,7 +393,7 @@ impl<'a> BatchPlan<'a> {
                 self.prefetch_swept_payloads(table, slot, |&document| {
                     needs_payload_to_conform(document, &self.overlay.catalog)
                 });
-                let label = table.get_label(NodeId(slot));
+                let label = table.get_label(SlotIndex(slot));
                 if !self.has_step_capacity(step)
                     || (label.and_then(|id| state.keyspace.get_document(id)))
                         .is_some_and(|stored| !visit(self, step, stored))

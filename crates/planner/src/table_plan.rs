@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_graph::{Deadline, DeltaEffects, Graph, GraphError, PlanRequest, Training};
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_state::pending::{PendingRecords, PendingVectors};
 use vecgraft_state::record::TableChange;
 use vecgraft_state::table::Table;
@@ -32,8 +32,8 @@ pub(crate) struct TablePlan<'t> {
     /// `None` if the table has no graph after this record.
     graph: Option<Arc<Graph>>,
     pending: &'t PendingRecords,
-    pub inserts: Vec<(NodeId, Cow<'t, [u8]>)>,
-    pub releases: Vec<NodeId>,
+    pub inserts: Vec<(SlotIndex, Cow<'t, [u8]>)>,
+    pub releases: Vec<SlotIndex>,
     pub cleared_slots: Vec<Range<u32>>,
     graph_delta: Vec<u8>,
 }
@@ -84,22 +84,22 @@ impl<'t> TablePlan<'t> {
         }
     }
 
-    pub fn list_free_slots(&self) -> Box<dyn Iterator<Item = NodeId> + '_> {
+    pub fn list_free_slots(&self) -> Box<dyn Iterator<Item = SlotIndex> + '_> {
         match &self.graph {
             Some(graph) => Box::new(
                 graph
                     .after(self.pending.get_graph_deltas(self.table.id))
                     .list_free_slots(),
             ),
-            None => Box::new((self.pending.get_slot_count(&self.table)..u32::MAX).map(NodeId)),
+            None => Box::new((self.pending.get_slot_count(&self.table)..u32::MAX).map(SlotIndex)),
         }
     }
 
-    pub fn list_inserts(&self) -> Vec<(NodeId, &[u8])> {
+    pub fn list_inserts(&self) -> Vec<(SlotIndex, &[u8])> {
         (self
             .inserts
             .iter()
-            .map(|(node_id, vector)| (*node_id, &vector[..])))
+            .map(|(node_slot, vector)| (*node_slot, &vector[..])))
         .collect()
     }
 
@@ -159,7 +159,7 @@ impl<'t> TablePlan<'t> {
     }
 
     pub fn get_change(&self) -> Option<TableChange<'_>> {
-        let slot_ends = self.inserts.iter().map(|(node_id, _)| node_id.0 + 1);
+        let slot_ends = self.inserts.iter().map(|(node_slot, _)| node_slot.0 + 1);
         (self.has_writes() || !self.graph_delta.is_empty() || !self.cleared_slots.is_empty()).then(
             || TableChange {
                 table_id: self.table.id,

@@ -83,7 +83,7 @@ impl SearchContext {
             .set_vector(options.metric, options.format, &clause.vector);
     }
 
-    /// Calls `visit` with the distance from `exact_query` to each of `node_ids`, in order.
+    /// Calls `visit` with the distance from `exact_query` to each of `node_slots`, in order.
     pub(crate) fn measure_nodes(
         &mut self,
         store: &Store,
@@ -92,12 +92,12 @@ impl SearchContext {
         mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
         check_cancellation()?;
-        self.graph_scratch.work.vector_count += self.node_ids.len();
+        self.graph_scratch.work.vector_count += self.node_slots.len();
         let (query, buffer) = (&self.exact_query, &mut self.vector_buffer);
-        let (node_ids, distances) = (&self.node_ids, &mut self.distances);
-        distances.resize(node_ids.len(), 0.0);
-        measure_vectors(store, undo, clause, query, node_ids, buffer, distances)?;
-        for (&node, &distance) in node_ids.iter().zip(&*distances) {
+        let (node_slots, distances) = (&self.node_slots, &mut self.distances);
+        distances.resize(node_slots.len(), 0.0);
+        measure_vectors(store, undo, clause, query, node_slots, buffer, distances)?;
+        for (&node, &distance) in node_slots.iter().zip(&*distances) {
             visit(Neighbor { node, distance });
         }
         Ok(())
@@ -105,12 +105,12 @@ impl SearchContext {
 }
 
 impl Search<'_> {
-    /// Replaces `context.node_ids` by the slots among `slots` that a document refers to.
+    /// Replaces `context.node_slots` by the slots among `slots` that a document refers to.
     pub(crate) fn list_live_nodes(&mut self, clause: &VectorClause, slots: Range<u32>) {
-        let (pinned, node_ids) = (self.find_pinned_graph(clause), &mut self.context.node_ids);
+        let (pinned, node_slots) = (self.find_pinned_graph(clause), &mut self.context.node_slots);
         match pinned {
-            Some(graph) => graph.list_live_nodes(slots, node_ids),
-            None => clause.table.list_labeled_nodes(slots, node_ids),
+            Some(graph) => graph.list_live_nodes(slots, node_slots),
+            None => clause.table.list_labeled_nodes(slots, node_slots),
         }
     }
 

@@ -8,7 +8,7 @@ use crate::plan::VectorClause;
 use crate::source::ClauseSource;
 use crate::{Interruption, Search, SearchContext};
 use vecgraft_graph::{FilterSize, Graph, Neighbor, NodeFilter, SearchQuery};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_state::pin::UndoReader;
 use vecgraft_state::search_cost::MAX_EXACT_NODE_COUNT;
 
@@ -31,7 +31,7 @@ impl Search<'_> {
     pub(crate) fn retain_matches(
         &mut self,
         clause: &VectorClause,
-        nodes: &mut Vec<NodeId>,
+        nodes: &mut Vec<SlotIndex>,
     ) -> Result<(), Interruption> {
         if self.plan.filter.matches_all_documents() {
             return Ok(());
@@ -107,13 +107,13 @@ impl Search<'_> {
         let mut collector = NearestCollector::new(neighbors, result_count);
         let mut segment_indexes = matches.list_segments()?;
         loop {
-            let node_ids = &mut context.node_ids;
-            matches.list_batch(undo, &mut segment_indexes, node_ids)?;
+            let node_slots = &mut context.node_slots;
+            matches.list_batch(undo, &mut segment_indexes, node_slots)?;
             let source = ClauseSource::new(matches.store, undo, clause);
             let found = (query.approximation)
-                .filter(|_| node_ids.len() > MAX_EXACT_NODE_COUNT.max(result_count))
+                .filter(|_| node_slots.len() > MAX_EXACT_NODE_COUNT.max(result_count))
                 .map(|(graph, traversal)| {
-                    graph.scan(traversal, node_ids, &source, &mut context.graph_scratch)
+                    graph.scan(traversal, node_slots, &source, &mut context.graph_scratch)
                 });
             source.check_reads()?;
             // The graph omits a result that is deleted during its scan, without a replacement.

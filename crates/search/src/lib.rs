@@ -45,7 +45,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_distance::ExactQuery;
 use vecgraft_graph::{Graph, Neighbor, PinnedGraph, SearchScratch};
-use vecgraft_model::{NodeId, Position, SearchRequest};
+use vecgraft_model::{Position, SearchRequest, SlotIndex};
 use vecgraft_state::Store;
 use vecgraft_state::catalog::{Catalog, IndexEntry};
 use vecgraft_state::effort::EffortLevels;
@@ -75,8 +75,8 @@ pub struct SearchContext {
     graph_scratch: SearchScratch,
     exact_query: ExactQuery,
     vector_buffer: AlignedBuffer,
-    node_ids: Vec<NodeId>,
-    /// One for each of `node_ids`.
+    node_slots: Vec<SlotIndex>,
+    /// One for each of `node_slots`.
     distances: Vec<f32>,
     neighbors: Vec<Neighbor>,
     hits: Vec<Hit>,
@@ -277,14 +277,14 @@ impl SearchContext {
 
     fn release_large_buffers(&mut self) {
         let lengths = [
-            self.node_ids.capacity(),
+            self.node_slots.capacity(),
             self.neighbors.capacity(),
             self.hits.capacity(),
             self.changed_ids.capacity(),
             self.tied_keys.capacity(),
         ];
         if lengths.iter().any(|&length| length > MAX_RETAINED_LENGTH) {
-            (self.node_ids, self.neighbors, self.hits) = Default::default();
+            (self.node_slots, self.neighbors, self.hits) = Default::default();
             (self.changed_ids, self.changed_distances) = Default::default();
             (self.tied_hits, self.tied_keys, self.distances) = Default::default();
         }

@@ -33,7 +33,7 @@ pub(crate) fn locate_listed_keys(
         let state = undo.lock_state(store)?;
         for key in keys {
             let node = (undo.find_document(&state, key))
-                .and_then(|document| document.find_node_id(layout.table_id?));
+                .and_then(|document| document.find_node_slot(layout.table_id?));
             rows[NODE_PARTITION_INDEX].extend(node.map(|node| node.0));
             let location = layout.shards.locate_key(key);
             let documents = state.keyspace.stripes[location.stripe_index as usize].get_documents();

@@ -9,7 +9,7 @@ use crate::view::PartitionReader;
 use std::ops::Range;
 use vecgraft_filter::SketchFilter;
 use vecgraft_graph::{CellMembers, MatchSource, NodeFilter};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_state::Store;
 use vecgraft_state::pin::UndoReader;
 
@@ -41,7 +41,7 @@ impl<'a> Matches<'a> {
         &mut self,
         undo: &mut UndoReader,
         segment_indexes: &mut Range<usize>,
-        nodes: &mut Vec<NodeId>,
+        nodes: &mut Vec<SlotIndex>,
     ) -> Result<(), Interruption> {
         nodes.clear();
         let mut reader = self.open_reader()?;
@@ -49,7 +49,7 @@ impl<'a> Matches<'a> {
             && let Some(segment_index) = segment_indexes.next()
         {
             let start = nodes.len();
-            (self.plan.filter).append_matches(&mut reader, segment_index, NodeId, nodes);
+            (self.plan.filter).append_matches(&mut reader, segment_index, SlotIndex, nodes);
             reader.finish_step()?;
             if let Some(pinned) = &mut self.pinned {
                 pinned.read_changes(undo, self.ranges)?;
@@ -67,7 +67,7 @@ pub(crate) struct MatchFilter<'a, 'b, 'c> {
     source: &'a ClauseSource<'c>,
     /// Converted on first use. The inner value is `None` if the table has no sketches.
     sketch_filter: Option<Option<SketchFilter>>,
-    nodes: Vec<NodeId>,
+    nodes: Vec<SlotIndex>,
     /// Set if the read was cancelled, or the position was lost.
     interruption: Option<Interruption>,
 }
@@ -115,7 +115,7 @@ impl<'a, 'b, 'c> MatchFilter<'a, 'b, 'c> {
 
 impl NodeFilter for MatchFilter<'_, '_, '_> {
     /// After an interruption the nodes stay accepted, which ends a traversal soon.
-    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
+    fn retain_nodes(&mut self, nodes: &mut Vec<SlotIndex>) {
         self.run_step(|filter| {
             filter.nodes.clone_from(nodes);
             let mut reader = filter.matches.open_reader()?;
@@ -149,7 +149,7 @@ impl MatchSource for MatchFilter<'_, '_, '_> {
         });
     }
 
-    fn visit_matches(&mut self, visit: &mut dyn FnMut(&[NodeId])) {
+    fn visit_matches(&mut self, visit: &mut dyn FnMut(&[SlotIndex])) {
         self.run_step(|filter| {
             let (matches, nodes) = (&mut filter.matches, &mut Vec::new());
             let segment_indexes = &mut matches.list_segments()?;

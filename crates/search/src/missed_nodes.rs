@@ -4,7 +4,7 @@ use crate::exact::NearestCollector;
 use crate::nearest::NearestQuery;
 use crate::{Interruption, Search};
 use vecgraft_graph::Neighbor;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 impl Search<'_> {
     /// The nodes are only candidates: each must exist and match, and is ranked by its exact distance.
@@ -14,7 +14,7 @@ impl Search<'_> {
         neighbors: &mut Vec<Neighbor>,
     ) -> Result<(), Interruption> {
         let (clause, pinned) = (query.clause, self.find_pinned_graph(query.clause));
-        let is_live = |&node: &NodeId| match pinned {
+        let is_live = |&node: &SlotIndex| match pinned {
             Some(graph) => graph.is_live(node),
             None => clause.table.get_label(node).is_some(),
         };
@@ -28,7 +28,7 @@ impl Search<'_> {
         nodes.dedup();
         self.retain_matches(clause, &mut nodes)?;
         let context = &mut *self.context;
-        context.node_ids.clone_from(&nodes);
+        context.node_slots.clone_from(&nodes);
         context.set_exact_query(clause);
         let mut collector = NearestCollector::new(neighbors, query.result_count);
         context.measure_nodes(self.store, self.undo, clause, |neighbor| {

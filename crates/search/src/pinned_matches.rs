@@ -9,7 +9,7 @@ use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use roaring::RoaringBitmap;
 use vecgraft_filter::{ChangedRows, CountEstimates, DocumentFields, get_segment_rows};
-use vecgraft_model::{IndexDefinition, NodeId, TableId};
+use vecgraft_model::{IndexDefinition, SlotIndex, TableId};
 use vecgraft_state::Store;
 use vecgraft_state::pin::{ChangeAddress, ReadError, UndoReader};
 use vecgraft_state::pinned_index::PinnedTable;
@@ -83,7 +83,7 @@ impl PinnedMatches<'_> {
             let document =
                 (undo.get_old_document(address)).expect("a removal must have a document");
             let is_in_range = |index: usize| {
-                (document.find_node_id(self.plan.clauses[index].table.id))
+                (document.find_node_slot(self.plan.clauses[index].table.id))
                     .is_some_and(|node| ranges[index].nodes.contains(node.0))
             };
             if (self.plan.filter).matches_fields(self.definition, &document, is_in_range) {
@@ -99,8 +99,8 @@ impl PinnedMatches<'_> {
     }
 
     /// Corrects `matches`, which the filter index has retained of `nodes`.
-    pub fn correct_retained(&self, nodes: &[NodeId], matches: &mut Vec<NodeId>) {
-        let is_changed = |node: &NodeId| self.changed_nodes.contains_key(&node.0);
+    pub fn correct_retained(&self, nodes: &[SlotIndex], matches: &mut Vec<SlotIndex>) {
+        let is_changed = |node: &SlotIndex| self.changed_nodes.contains_key(&node.0);
         if !self.changed_nodes.is_empty() && nodes.iter().any(is_changed) {
             let mut current_matches = std::mem::take(matches).into_iter().peekable();
             matches.extend(nodes.iter().filter(|&node| {
@@ -117,7 +117,7 @@ impl PinnedMatches<'_> {
     pub fn correct_segment(
         &mut self,
         segment_index: usize,
-        matches: &mut Vec<NodeId>,
+        matches: &mut Vec<SlotIndex>,
         start: usize,
     ) {
         self.sort_changed_nodes();
@@ -126,7 +126,7 @@ impl PinnedMatches<'_> {
             return;
         }
         let mut remainder = &matches.split_off(start)[..];
-        for node in nodes.map(NodeId) {
+        for node in nodes.map(SlotIndex) {
             let (earlier, later) = remainder.split_at(remainder.partition_point(|&own| own < node));
             matches.extend_from_slice(earlier);
             matches.extend(self.matching_nodes.contains(node.0).then_some(node));

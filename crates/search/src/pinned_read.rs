@@ -313,8 +313,8 @@ impl<'a> PinnedSource<'a> {
             .find_table(reference.table_id)
             .cloned();
         let (table, mut value) = (table.ok_or(ReadError::PinLost)?, Vec::new());
-        let (node_ids, buffer) = ([reference.node_id], &mut AlignedBuffer::default());
-        (self.pin.undo).visit_vectors(self.store, &table, &node_ids, buffer, |_, vector| {
+        let (node_slots, buffer) = ([reference.node_slot], &mut AlignedBuffer::default());
+        (self.pin.undo).visit_vectors(self.store, &table, &node_slots, buffer, |_, vector| {
             vector.clone_into(&mut value);
         })?;
         Ok(value)

@@ -6,8 +6,8 @@ use smallvec::SmallVec;
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_model::{
-    CommandError, IndexDefinition, KEY_FIELD, NodeId, POSITION_FIELD, Projection, ReturnField,
-    SearchResponse,
+    CommandError, IndexDefinition, KEY_FIELD, POSITION_FIELD, Projection, ReturnField,
+    SearchResponse, SlotIndex,
 };
 use vecgraft_state::document::FieldValue;
 use vecgraft_state::payload::PayloadSelection;
@@ -24,7 +24,7 @@ const SAMPLE_BYTES: usize = 256 << 10;
 /// Vectors of one table, which are read into the response after the publish lock is released.
 struct DeferredReads {
     table: Arc<Table>,
-    node_ids: SmallVec<[NodeId; 16]>,
+    node_slots: SmallVec<[SlotIndex; 16]>,
     blanks: SmallVec<[Range<usize>; 16]>,
 }
 
@@ -151,7 +151,7 @@ impl Search<'_> {
             (self.undo).visit_vectors(
                 self.store,
                 &reads.table,
-                &reads.node_ids,
+                &reads.node_slots,
                 buffer,
                 |index, vector| {
                     (writer.response).fill_blank_field(reads.blanks[index].clone(), vector);
@@ -254,14 +254,14 @@ impl HitWriter<'_> {
                 let index = index.unwrap_or_else(|| {
                     all_reads.push(DeferredReads {
                         table: table.clone(),
-                        node_ids: SmallVec::new(),
+                        node_slots: SmallVec::new(),
                         blanks: SmallVec::new(),
                     });
                     all_reads.len() - 1
                 });
                 let vector_bytes = table.vectors.get_vector_bytes();
                 let blank = self.response.push_blank_field(name, vector_bytes);
-                all_reads[index].node_ids.push(reference.node_id);
+                all_reads[index].node_slots.push(reference.node_slot);
                 all_reads[index].blanks.push(blank);
             }
         }

@@ -25,7 +25,7 @@ const GRAPH_RESULT_COUNTS: [usize; 5] = [32, 128, 512, 2048, 8192];
 /// These factors on the calibrated search raise its recall from 0.97 to over 0.99: see
 /// `journal/filtered-search.md`.
 const EFFORT_FACTOR: u32 = 2;
-const SLACK_FACTOR: f32 = 1.5;
+const DISTANCE_MARGIN_FACTOR: f32 = 1.5;
 /// A scan reads the codes of this many nodes at a time.
 const CODE_BATCH_LENGTH: usize = 1 << 17;
 
@@ -89,7 +89,7 @@ impl Search<'_> {
         ids.extend(self.undo.list_changes().map(|(document_id, _)| document_id));
         (self.undo).visit_documents(self.store, &ids, DocumentId::clone, |index, document, _| {
             if let Some(document) = document
-                && (document.find_node_id(table_id))
+                && (document.find_node_slot(table_id))
                     .is_some_and(|node| matches.nodes.contains(node.0))
                 && let Some(address) = layout.locate_row(ids[index], document)
             {
@@ -138,7 +138,7 @@ impl Search<'_> {
                 effort: query.effort.saturating_mul(EFFORT_FACTOR),
                 budget: query.budget.saturating_mul(EFFORT_FACTOR),
                 escalation_budget: query.escalation_budget.saturating_mul(EFFORT_FACTOR),
-                slack: query.slack * SLACK_FACTOR,
+                distance_margin: query.distance_margin * DISTANCE_MARGIN_FACTOR,
                 pinned,
                 ..query
             };
@@ -177,12 +177,12 @@ impl Search<'_> {
         let batch_length = code_bound.map_or(SCAN_BATCH_SLOT_COUNT as usize, |_| CODE_BATCH_LENGTH);
         while candidates.take_batch(self, batch_length)? {
             let context = &mut *self.context;
-            let (node_ids, scratch) = (&mut context.node_ids, &mut context.graph_scratch);
+            let (node_slots, scratch) = (&mut context.node_slots, &mut context.graph_scratch);
             match code_bound {
                 Some((graph, distance)) => graph.retain_range_candidates(
                     &clause.vector,
                     distance,
-                    node_ids,
+                    node_slots,
                     pinned,
                     scratch,
                 ),

@@ -111,7 +111,7 @@ impl Search<'_> {
         let mut change_indexes = Vec::with_capacity(change_count);
         for (clause_index, clause) in self.plan.clauses.iter().enumerate() {
             context.set_exact_query(clause);
-            context.node_ids.clear();
+            context.node_slots.clear();
             change_indexes.clear();
             let (ids, table) = (&context.changed_ids, &*clause.table);
             let neighbors;
@@ -128,21 +128,21 @@ impl Search<'_> {
                 ids,
                 DocumentId::clone,
                 |index, document, _| {
-                    if let Some(node_id) =
-                        document.and_then(|document| document.find_node_id(table.id))
-                        && (self.pinned_index.is_none() || proposed_nodes.contains(node_id.0))
+                    if let Some(node_slot) =
+                        document.and_then(|document| document.find_node_slot(table.id))
+                        && (self.pinned_index.is_none() || proposed_nodes.contains(node_slot.0))
                     {
-                        context.node_ids.push(node_id);
+                        context.node_slots.push(node_slot);
                         change_indexes.push(index);
                     }
                     Ok(())
                 },
             )?;
-            let (node_ids, distances) = (&context.node_ids, &mut context.distances);
+            let (node_slots, distances) = (&context.node_slots, &mut context.distances);
             let (query, buffer) = (&context.exact_query, &mut context.vector_buffer);
-            distances.resize(node_ids.len(), 0.0);
+            distances.resize(node_slots.len(), 0.0);
             measure_changed_vectors(
-                self.store, self.undo, clause, query, node_ids, buffer, distances,
+                self.store, self.undo, clause, query, node_slots, buffer, distances,
             )?;
             for (index, &distance) in change_indexes.iter().zip(&*distances) {
                 context.changed_distances[clause_index * change_count + index] = Some(distance);

@@ -1,6 +1,6 @@
 //! The order of a search that has no distance and no `SORTBY`, which is equal on every node.
 //!
-//! Few matches are ordered by key. Of more, those with the row field come first, by `NodeId`, and the
+//! Few matches are ordered by key. Of more, those with the row field come first, by `SlotIndex`, and the
 //! others follow by key hash. Stripes are ranges of that hash, so a page reads only its own stripes.
 
 use crate::selection::Selection;
@@ -9,7 +9,7 @@ use crate::{Hit, Interruption, Search};
 use hashbrown::HashMap;
 use roaring::MultiOps;
 use std::ops::Range;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_state::document::Document;
 use vecgraft_state::keyspace::{DocumentId, KeyHash};
 use vecgraft_state::pin::ReadError;
@@ -69,7 +69,7 @@ impl Search<'_> {
             let document_ids = match partition_index {
                 NODE_PARTITION_INDEX => {
                     let nodes = rows.iter().skip(local_ranks.start).take(local_ranks.len());
-                    self.find_node_owners(layout, nodes.map(NodeId).collect())?
+                    self.find_node_owners(layout, nodes.map(SlotIndex).collect())?
                 }
                 _ if is_key_ordered => rows.iter().map(get_id).collect(),
                 _ => self.rank_by_key_hash(layout, rows.iter().map(get_id), local_ranks)?,
@@ -87,7 +87,7 @@ impl Search<'_> {
     pub(crate) fn find_node_owners(
         &mut self,
         layout: RowLayout,
-        nodes: Vec<NodeId>,
+        nodes: Vec<SlotIndex>,
     ) -> Result<Vec<DocumentId>, ReadError> {
         let Some(table_id) = layout.table_id else {
             return Ok(Vec::new());
@@ -109,7 +109,7 @@ impl Search<'_> {
                 self.undo
                     .list_changes()
                     .filter_map(|(document_id, document)| {
-                        Some((document?.find_node_id(table_id)?, document_id))
+                        Some((document?.find_node_slot(table_id)?, document_id))
                     }),
             );
         }

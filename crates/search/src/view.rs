@@ -2,7 +2,7 @@
 //!
 //! The documents that a search considers are divided into *partitions*, each with one filter index:
 //! - Partition 0 has those with a value in the search's *row field*: the field of its KNN clause, or
-//!   else the index's first vector field. Its rows are that field's `NodeId`s.
+//!   else the index's first vector field. Its rows are that field's `SlotIndex`s.
 //! - Without a KNN clause, partition `1 + s` has the other documents of stripe `s`, by slot index.
 
 use crate::plan::{SearchPlan, VectorClause};
@@ -14,7 +14,7 @@ use std::borrow::Cow;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use vecgraft_filter::{FilterIndex, IndexReader, get_segment_index};
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_state::cancellation::{check_cancellation, describe_cancellation};
 use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::document::Document;
@@ -35,8 +35,8 @@ pub(crate) struct RowAddress {
 }
 
 impl RowAddress {
-    pub fn get_node(self) -> Option<NodeId> {
-        (self.partition_index == NODE_PARTITION_INDEX).then_some(NodeId(self.row))
+    pub fn get_node(self) -> Option<SlotIndex> {
+        (self.partition_index == NODE_PARTITION_INDEX).then_some(SlotIndex(self.row))
     }
 
     pub fn get_segment_id(self) -> SegmentId {
@@ -91,8 +91,8 @@ impl RowLayout {
     /// Returns the row that a version of a document has if it is a member of the index, or `None`
     /// if the search does not consider it.
     pub fn locate_row(self, document_id: DocumentId, document: Document) -> Option<RowAddress> {
-        let address = match self.table_id.and_then(|id| document.find_node_id(id)) {
-            Some(NodeId(row)) => RowAddress {
+        let address = match self.table_id.and_then(|id| document.find_node_slot(id)) {
+            Some(SlotIndex(row)) => RowAddress {
                 partition_index: NODE_PARTITION_INDEX,
                 row,
             },
@@ -116,7 +116,7 @@ impl RowLayout {
         match address.partition_index {
             NODE_PARTITION_INDEX => state
                 .find_table(self.table_id?)?
-                .get_label(NodeId(address.row)),
+                .get_label(SlotIndex(address.row)),
             partition_index => Some(self.get_slot_id(partition_index, address.row)),
         }
     }

@@ -108,7 +108,7 @@ impl LinkLoader {
                 edit_graph(&run, table, graph).map_err(create_failure)?;
                 write_inserts(&run, table.id, |inserts| {
                     (inserts.iter())
-                        .for_each(|&(node_id, vector)| graph.set_codes(node_id, vector));
+                        .for_each(|&(node_slot, vector)| graph.set_codes(node_slot, vector));
                     Ok(())
                 })?;
             }

@@ -210,7 +210,7 @@ pub fn unpack_documents(mut packed: &[u8], output: &mut Vec<u8>) -> Option<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use vecgraft_model::{NodeId, TableId};
+    use vecgraft_model::{SlotIndex, TableId};
     use vecgraft_state::document::{DocumentBuilder, VectorReference};
     use vecgraft_state::payload::{PayloadLayout, Run};
 
@@ -262,7 +262,7 @@ mod tests {
         for number in 0..100 {
             let references = [VectorReference {
                 table_id: TableId(number / 50),
-                node_id: NodeId(number),
+                node_slot: SlotIndex(number),
             }];
             let run = Run {
                 resident_count: 0,

@@ -184,7 +184,7 @@ impl DocumentLoader {
     ) -> SlotList {
         (documents.iter_mut().zip(0..)).for_each(|(parsed, index)| parsed.source_index = index);
         documents.sort_by_cached_key(|parsed| {
-            (parsed.document.get_vector_references().next()).map_or(0, |first| first.node_id.0)
+            (parsed.document.get_vector_references().next()).map_or(0, |first| first.node_slot.0)
         });
         let mut slots = vec![0; documents.len()];
         self.append_documents(documents, |parsed, id| {
@@ -279,9 +279,9 @@ fn build_sketches(builder: &IndexBuilder, tables: &[Arc<Table>]) {
 fn set_labels(tables: &[Arc<Table>], document: Document, id: DocumentId) {
     document.get_vector_references().for_each(|reference| {
         if let Some(table) = find_table(tables, reference.table_id)
-            && reference.node_id.0 < table.get_slot_count()
+            && reference.node_slot.0 < table.get_slot_count()
         {
-            let label = table.labels.get_cell(reference.node_id.to_index());
+            let label = table.labels.get_cell(reference.node_slot.to_index());
             label.store(id.to_label(), Ordering::Relaxed);
         }
     });

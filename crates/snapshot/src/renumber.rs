@@ -1,7 +1,7 @@
 //! Renumbers the labels of a checkpoint of versions 1 to 3 in place, from the origin's document ids to
 //! this store's. Its documents chunks have one entry for each slot, so they give the origin's ids.
 //!
-//! Links hold node ids and are never rewritten. The only temporary memory is the [`IdMap`], of
+//! Links hold slot indexes and are never rewritten. The only temporary memory is the [`IdMap`], of
 //! 8 bytes per document.
 //!
 //! Invariant: after `renumber_labels` returns, no label encodes a shard of the origin.

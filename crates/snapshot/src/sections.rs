@@ -4,7 +4,7 @@ use crate::{ChunkId, Manifest, SnapshotError};
 use std::cell::RefCell;
 use std::ops::Range;
 use vecgraft_graph::Graph;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_state::table::Table;
 use vecgraft_vectors::{AlignedBuffer, ChunkImport, Fingerprint, VectorError};
 
@@ -41,7 +41,7 @@ pub(crate) fn export_table_chunk(
             graph.export_codes(section.quantizer_hash, slots, output);
         }
         (ChunkId::Checksums { .. }, _) => {
-            let fingerprints = slots.map(|slot| table.vectors.peek_fingerprint(NodeId(slot)));
+            let fingerprints = slots.map(|slot| table.vectors.peek_fingerprint(SlotIndex(slot)));
             output.extend(fingerprints.flat_map(<[u8; CHECKSUM_BYTES]>::from));
         }
         (ChunkId::Links { .. } | ChunkId::Codes { .. }, None)
@@ -67,7 +67,7 @@ pub(crate) fn import_checksums(
     let fingerprints = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(Fingerprint::from));
     table
         .vectors
-        .import_fingerprints(NodeId(slots.start), &fingerprints);
+        .import_fingerprints(SlotIndex(slots.start), &fingerprints);
     Ok(())
 }
 
@@ -95,9 +95,14 @@ pub(crate) fn import_vector_bytes(
     bytes: &[u8],
 ) -> Result<(), VectorError> {
     IMPORT_BUFFER.with_borrow_mut(|buffer| {
-        (table.vectors).import_vectors(NodeId(slots.start), bytes, buffer, |first_node, vectors| {
-            graph.inspect(|graph| graph.set_codes(first_node, vectors));
-        })
+        (table.vectors).import_vectors(
+            SlotIndex(slots.start),
+            bytes,
+            buffer,
+            |first_node, vectors| {
+                graph.inspect(|graph| graph.set_codes(first_node, vectors));
+            },
+        )
     })
 }
 

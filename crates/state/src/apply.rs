@@ -185,7 +185,7 @@ impl Store {
         for change in run.iter().flat_map(|entry| &entry.record.table_changes) {
             let table = get_checked_table(tables, change);
             // These labels are clear already. Writing them takes their page faults outside the lock.
-            (change.inserts.iter()).for_each(|(node_id, _)| table.set_label(*node_id, None));
+            (change.inserts.iter()).for_each(|(node_slot, _)| table.set_label(*node_slot, None));
         }
         let write_tables = || self.write_tables(run, tables, history_bytes.as_ref());
         // Unless they overlap, the tables come first, which shortens the time in which reads examine
@@ -287,7 +287,10 @@ fn publish_run(
         for change in &record.table_changes {
             let table_id = change.table_id;
             let nodes = change.releases.iter();
-            released_slots.extend(nodes.map(|&node_id| VectorReference { table_id, node_id }));
+            released_slots.extend(nodes.map(|&node_slot| VectorReference {
+                table_id,
+                node_slot,
+            }));
         }
     }
     let graphs = (list_changed_tables(run, tables).into_iter())
@@ -296,7 +299,10 @@ fn publish_run(
     for &(table_id, ref graph) in &graphs {
         let version = graph.get_version();
         let nodes = version.list_freed_slots();
-        released_slots.extend(nodes.map(|node_id| VectorReference { table_id, node_id }));
+        released_slots.extend(nodes.map(|node_slot| VectorReference {
+            table_id,
+            node_slot,
+        }));
     }
     if graph_mode == GraphMode::Shared {
         writer.changed_ids = Vec::new();

@@ -293,7 +293,7 @@ impl<'a> Field<'a> {
         match &self.value {
             Some(value) => value,
             None => find_table(tables, self.references[0].table_id).map_or(&[], |table| {
-                table.read_vector(self.references[0].node_id, buffer)
+                table.read_vector(self.references[0].node_slot, buffer)
             }),
         }
     }
@@ -311,7 +311,10 @@ impl<'a> Field<'a> {
         let has_checksum = || {
             let reference = self.references[0];
             find_table(tables, reference.table_id).is_some_and(|table| {
-                table.vectors.compute_digest_delta(reference.node_id, value) == 0
+                table
+                    .vectors
+                    .compute_digest_delta(reference.node_slot, value)
+                    == 0
             })
         };
         (self.value.is_some() || has_checksum())

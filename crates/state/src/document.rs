@@ -8,7 +8,7 @@
 //!             [varint(key_version)] [varint(schema_version)]
 //! exclusion = u32 (index_id << 1 | is_invalid)
 //! field     = string(name) varint(byte_count << 1 | is_vector) content
-//! content   = the value, or if is_vector: (varint(table_id) u32 node_id)+
+//! content   = the value, or if is_vector: (varint(table_id) u32 node_slot)+
 //! payload   = string("") varint(byte_count << 1 | 1) 0x80 0x00 layout
 //! ```
 //!
@@ -25,7 +25,7 @@ use crate::catalog::{CatalogVersion, IndexId};
 use crate::payload::PayloadLayout;
 use crate::varint::*;
 use smallvec::SmallVec;
-use vecgraft_model::{KeyVersion, NodeId, SchemaVersion, TableId};
+use vecgraft_model::{KeyVersion, SchemaVersion, SlotIndex, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Limit of the format. The limit on writes is far lower.
@@ -38,7 +38,7 @@ const PAYLOAD_TAG: [u8; 2] = [0x80, 0];
 #[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub struct VectorReference {
     pub table_id: TableId,
-    pub node_id: NodeId,
+    pub node_slot: SlotIndex,
 }
 
 /// States that an index excludes a document whose key and version it covers.
@@ -83,7 +83,7 @@ impl Iterator for VectorReferences<'_> {
     fn next(&mut self) -> Option<VectorReference> {
         Some(VectorReference {
             table_id: TableId(take_varint_u32(&mut self.0)?),
-            node_id: NodeId(u32::from_le_bytes(take_array(&mut self.0)?)),
+            node_slot: SlotIndex(u32::from_le_bytes(take_array(&mut self.0)?)),
         })
     }
 }
@@ -297,9 +297,9 @@ impl<'a> Document<'a> {
 
     /// Returns the slot of this document's vector in the table `table_id`.
     #[inline]
-    pub fn find_node_id(self, table_id: TableId) -> Option<NodeId> {
+    pub fn find_node_slot(self, table_id: TableId) -> Option<SlotIndex> {
         self.get_field_references()
-            .find_map(|reference| (reference.table_id == table_id).then_some(reference.node_id))
+            .find_map(|reference| (reference.table_id == table_id).then_some(reference.node_slot))
     }
 
     /// Returns this document's term in the document digest, which is the wrapping sum of all terms.
@@ -415,7 +415,7 @@ impl<'a> DocumentBuilder<'a> {
 pub(crate) fn push_references(output: &mut Vec<u8>, references: &[VectorReference]) {
     for reference in references {
         push_varint(output, reference.table_id.0.into());
-        output.extend_from_slice(&reference.node_id.0.to_le_bytes());
+        output.extend_from_slice(&reference.node_slot.0.to_le_bytes());
     }
 }
 

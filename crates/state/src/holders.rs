@@ -7,7 +7,7 @@ use crate::Store;
 use crate::table::Table;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use vecgraft_model::{CommandError, LogIndex, Metric, NodeId, TableId, VectorFormat};
+use vecgraft_model::{CommandError, LogIndex, Metric, SlotIndex, TableId, VectorFormat};
 use vecgraft_vectors::Fingerprint;
 
 /// Takes a holder about 1 ms at 768 dimensions.
@@ -18,7 +18,7 @@ const MAX_FETCHED_BYTES: usize = 256 << 10;
 /// One content of one slot.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Serialize, Deserialize)]
 pub struct VectorVersion {
-    pub node_id: NodeId,
+    pub node_slot: SlotIndex,
     pub fingerprint: Fingerprint,
 }
 
@@ -61,14 +61,14 @@ pub struct AbsentVectors {
 
 impl AbsentVectors {
     /// Adds the current version of a slot and returns true, if that slot is absent.
-    pub fn add_if_absent(&mut self, table: &Table, index: usize, node_id: NodeId) -> bool {
-        let is_absent = table.vectors.is_absent(node_id);
+    pub fn add_if_absent(&mut self, table: &Table, index: usize, node_slot: SlotIndex) -> bool {
+        let is_absent = table.vectors.is_absent(node_slot);
         if is_absent {
-            let fingerprint = table.vectors.get_fingerprint(node_id);
+            let fingerprint = table.vectors.get_fingerprint(node_slot);
             (self.versions).push((
                 index,
                 VectorVersion {
-                    node_id,
+                    node_slot,
                     fingerprint,
                 },
             ));
@@ -107,10 +107,10 @@ impl AbsentVectors {
                 if table.vectors.compute_fingerprint(vector) != version.fingerprint {
                     return Err(describe_failure(format!(
                         "the vector fetched for slot {} does not match its fingerprint",
-                        version.node_id.0
+                        version.node_slot.0
                     )));
                 }
-                (table.vectors.install_vector(version.node_id, vector))
+                (table.vectors.install_vector(version.node_slot, vector))
                     .map_err(|error| describe_failure(error.to_string()))?;
                 visit(index, vector);
             }

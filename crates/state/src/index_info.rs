@@ -35,7 +35,7 @@ pub fn count_document(
         {
             add_change(
                 &mut field.live_count,
-                document.find_node_id(table_id).is_some(),
+                document.find_node_slot(table_id).is_some(),
             );
         }
     }

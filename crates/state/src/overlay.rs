@@ -86,7 +86,7 @@ impl<'a> Overlay<'a> {
         {
             let reference = field.references[0];
             field.value = (self.state.find_table(reference.table_id))
-                .and_then(|table| self.pending.find_vector(table, reference.node_id))
+                .and_then(|table| self.pending.find_vector(table, reference.node_slot))
                 .map(Cow::Borrowed);
         }
         document.payload = stored.get_payload().map(|layout| DecodedPayload {

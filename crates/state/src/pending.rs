@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use vecgraft_distance::ExactQuery;
 use vecgraft_graph::{DeltaEffects, PendingDeltas, VectorSource};
-use vecgraft_model::{Cursor, NodeId, TableId};
+use vecgraft_model::{Cursor, SlotIndex, TableId};
 
 #[derive(Default)]
 pub struct PendingRecords {
@@ -66,7 +66,7 @@ pub(crate) struct PendingTable {
     pub vector_digest: u64,
     pub has_graph_delta: bool,
     /// The offset of each inserted vector in the record.
-    pub vector_offsets: HashMap<NodeId, usize>,
+    pub vector_offsets: HashMap<SlotIndex, usize>,
 }
 
 impl PendingDocuments {
@@ -224,19 +224,19 @@ impl PendingRecords {
     pub fn compute_vector_digest(
         &self,
         table: &Table,
-        inserts: &[(NodeId, &[u8])],
+        inserts: &[(SlotIndex, &[u8])],
         cleared_slots: &[Range<u32>],
     ) -> u64 {
         let vectors = &table.vectors;
         let digest = (self.find_table(table.id))
             .map_or_else(|| vectors.get_digest(), |pending| pending.vector_digest);
         let clearing_deltas = (cleared_slots.iter().cloned().flatten())
-            .map(|slot| vectors.compute_clearing_delta(NodeId(slot)));
-        let compute_delta = |&(slot, vector): &(NodeId, &[u8])| match self.find_vector(table, slot)
-        {
-            Some(old_vector) => vectors.compute_replacement_delta(slot, old_vector, vector),
-            None => vectors.compute_digest_delta(slot, vector),
-        };
+            .map(|slot| vectors.compute_clearing_delta(SlotIndex(slot)));
+        let compute_delta =
+            |&(slot, vector): &(SlotIndex, &[u8])| match self.find_vector(table, slot) {
+                Some(old_vector) => vectors.compute_replacement_delta(slot, old_vector, vector),
+                None => vectors.compute_digest_delta(slot, vector),
+            };
         let insert_deltas = map_ranges(inserts.len(), |range| {
             (inserts[range].iter().map(compute_delta)).fold(0, u64::wrapping_add)
         });
@@ -247,7 +247,7 @@ impl PendingRecords {
 
     /// Returns the last vector that these records write to `slot`.
     #[inline]
-    pub fn find_vector(&self, table: &Table, slot: NodeId) -> Option<&[u8]> {
+    pub fn find_vector(&self, table: &Table, slot: SlotIndex) -> Option<&[u8]> {
         self.records.iter().rev().find_map(|record| {
             let offset = *record.find_table(table.id)?.vector_offsets.get(&slot)?;
             Some(&record.bytes[offset..][..table.vectors.get_vector_bytes()])
@@ -263,7 +263,10 @@ pub struct PendingVectors<'a> {
 
 impl PendingVectors<'_> {
     /// Splits `nodes` into runs that the table has, each with the pending vector that follows it.
-    fn split_nodes(&self, nodes: &[NodeId]) -> impl Iterator<Item = (Range<usize>, Option<&[u8]>)> {
+    fn split_nodes(
+        &self,
+        nodes: &[SlotIndex],
+    ) -> impl Iterator<Item = (Range<usize>, Option<&[u8]>)> {
         let pending_vectors = (nodes.iter().enumerate()).filter_map(|(index, &node)| {
             Some((index, Some(self.records.find_vector(self.table, node)?)))
         });
@@ -274,18 +277,18 @@ impl PendingVectors<'_> {
 }
 
 impl VectorSource for PendingVectors<'_> {
-    fn read_vector<'a>(&'a self, node: NodeId, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    fn read_vector<'a>(&'a self, node: SlotIndex, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         (self.records.find_vector(self.table, node))
             .unwrap_or_else(|| self.table.read_vector(node, buffer))
     }
 
-    fn prefetch_vector(&self, node: NodeId) {
+    fn prefetch_vector(&self, node: SlotIndex) {
         self.table.prefetch_vector(node);
     }
 
     fn visit_vectors(
         &self,
-        nodes: &[NodeId],
+        nodes: &[SlotIndex],
         buffer: &mut Vec<u8>,
         visit: &mut dyn FnMut(usize, &[u8]),
     ) {
@@ -300,7 +303,7 @@ impl VectorSource for PendingVectors<'_> {
     fn measure_vectors(
         &self,
         query: &ExactQuery,
-        nodes: &[NodeId],
+        nodes: &[SlotIndex],
         buffer: &mut Vec<u8>,
         visit: &mut dyn FnMut(usize, f32),
     ) {

@@ -18,7 +18,7 @@ use parking_lot::RwLockReadGuard;
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::{Ordering, fence};
-use vecgraft_model::{CommandError, NodeId, Position, TableId};
+use vecgraft_model::{CommandError, Position, SlotIndex, TableId};
 use vecgraft_vectors::{AlignedBuffer, VectorError};
 
 /// A read is refused after it has lost this many positions in a row.
@@ -251,14 +251,14 @@ impl UndoReader {
         &'a self,
         table_id: TableId,
         step_count: &mut usize,
-    ) -> impl Iterator<Item = (NodeId, Option<ChangeAddress>)> + use<'a> {
+    ) -> impl Iterator<Item = (SlotIndex, Option<ChangeAddress>)> + use<'a> {
         let first_index = std::mem::replace(step_count, self.later_versions.len());
         (first_index..*step_count).flat_map(move |step_index| {
             let rows = self.find_node_rows(step_index, table_id);
             rows.iter().map(move |change| {
                 let address = (step_index, change.change_index as usize);
                 (
-                    NodeId(change.row),
+                    SlotIndex(change.row),
                     (!change.is_insertion).then_some(address),
                 )
             })
@@ -356,11 +356,11 @@ impl UndoReader {
     }
 
     /// Returns the document that referred to a node at the position, if that has changed since.
-    pub fn find_old_label(&self, table_id: TableId, node_id: NodeId) -> Option<DocumentId> {
+    pub fn find_old_label(&self, table_id: TableId, node_slot: SlotIndex) -> Option<DocumentId> {
         let find_change = |(step_index, version): (usize, &Arc<Version>)| {
             let rows = self.find_node_rows(step_index, table_id);
-            let change = rows.get(rows.partition_point(|change| change.row < node_id.0))?;
-            (change.row == node_id.0).then(|| {
+            let change = rows.get(rows.partition_point(|change| change.row < node_slot.0))?;
+            (change.row == node_slot.0).then(|| {
                 (
                     change.is_insertion,
                     version.changed_ids[change.change_index as usize],
@@ -381,41 +381,52 @@ impl UndoReader {
             .map_or(&[], |step| step.old_documents.find_node_rows(table_id))
     }
 
-    /// Call it after reading the current vectors of `node_ids`. Returns the indexes and ids of those
+    /// Call it after reading the current vectors of `node_slots`. Returns the indexes and ids of those
     /// that may differ from the vectors at the position.
     pub fn list_overwritten_slots(
         &mut self,
         table_id: TableId,
-        node_ids: &[NodeId],
-    ) -> Result<(Vec<usize>, Vec<NodeId>), ReadError> {
+        node_slots: &[SlotIndex],
+    ) -> Result<(Vec<usize>, Vec<SlotIndex>), ReadError> {
         fence(Ordering::Acquire);
         self.read_new_steps()?;
-        let is_saved =
-            |node_id| (self.vectors).contains_key(&VectorReference { table_id, node_id });
-        Ok((node_ids.iter().copied().enumerate())
-            .filter(|&(_, node_id)| is_saved(node_id))
+        let is_saved = |node_slot| {
+            (self.vectors).contains_key(&VectorReference {
+                table_id,
+                node_slot,
+            })
+        };
+        Ok((node_slots.iter().copied().enumerate())
+            .filter(|&(_, node_slot)| is_saved(node_slot))
             .unzip())
     }
 
-    /// Calls `visit(index, vector)` with the vector that each `node_ids[index]` had at the position,
+    /// Calls `visit(index, vector)` with the vector that each `node_slots[index]` had at the position,
     /// and returns those that this node lacks. An index can be visited twice, or be visited and
     /// returned, and then the later is right. Call it without the lock.
     pub fn visit_local_vectors(
         &mut self,
         table: &Table,
-        node_ids: &[NodeId],
+        node_slots: &[SlotIndex],
         buffer: &mut AlignedBuffer,
         mut visit: impl FnMut(usize, &[u8]),
     ) -> Result<AbsentVectors, ReadError> {
         let (table_id, mut absent) = (table.id, AbsentVectors::default());
-        let get_reference = |node_id| VectorReference { table_id, node_id };
+        let get_reference = |node_slot| VectorReference {
+            table_id,
+            node_slot,
+        };
         if self.vectors.is_empty() && table.vectors.is_resident() && !table.has_absent_vectors() {
-            table.vectors.visit_vectors(node_ids, buffer, &mut visit)?;
+            table
+                .vectors
+                .visit_vectors(node_slots, buffer, &mut visit)?;
         } else {
-            let (indexes, unknown_ids): (Vec<usize>, Vec<NodeId>) = (node_ids.iter().enumerate())
-                .filter(|&(_, &node_id)| !self.vectors.contains_key(&get_reference(node_id)))
-                .filter(|&(index, &node_id)| !absent.add_if_absent(table, index, node_id))
-                .unzip();
+            let (indexes, unknown_ids): (Vec<usize>, Vec<SlotIndex>) = (node_slots
+                .iter()
+                .enumerate())
+            .filter(|&(_, &node_slot)| !self.vectors.contains_key(&get_reference(node_slot)))
+            .filter(|&(index, &node_slot)| !absent.add_if_absent(table, index, node_slot))
+            .unzip();
             let mut copies = Vec::new();
             (table.vectors).visit_vectors(&unknown_ids, buffer, |index, vector| {
                 visit(indexes[index], vector);
@@ -426,22 +437,23 @@ impl UndoReader {
             })?;
             fence(Ordering::Acquire);
             self.read_new_steps()?;
-            for (node_id, vector) in copies {
-                (self.vectors.entry(get_reference(node_id))).or_insert(OldVector::Present(vector));
+            for (node_slot, vector) in copies {
+                (self.vectors.entry(get_reference(node_slot)))
+                    .or_insert(OldVector::Present(vector));
             }
         }
         fence(Ordering::Acquire);
         self.read_new_steps()?;
         (absent.versions)
-            .retain(|(_, version)| !self.vectors.contains_key(&get_reference(version.node_id)));
-        for (index, &node_id) in node_ids.iter().enumerate() {
-            match self.vectors.get(&get_reference(node_id)) {
+            .retain(|(_, version)| !self.vectors.contains_key(&get_reference(version.node_slot)));
+        for (index, &node_slot) in node_slots.iter().enumerate() {
+            match self.vectors.get(&get_reference(node_slot)) {
                 Some(OldVector::Present(vector)) => visit(index, vector),
                 Some(&OldVector::Absent { fingerprint }) => {
                     (absent.versions).push((
                         index,
                         VectorVersion {
-                            node_id,
+                            node_slot,
                             fingerprint,
                         },
                     ));
@@ -457,11 +469,11 @@ impl UndoReader {
         &mut self,
         store: &Store,
         table: &Table,
-        node_ids: &[NodeId],
+        node_slots: &[SlotIndex],
         buffer: &mut AlignedBuffer,
         mut visit: impl FnMut(usize, &[u8]),
     ) -> Result<(), ReadError> {
-        let absent = self.visit_local_vectors(table, node_ids, buffer, &mut visit)?;
+        let absent = self.visit_local_vectors(table, node_slots, buffer, &mut visit)?;
         Ok(absent.fetch_vectors(store, table, visit)?)
     }
 }

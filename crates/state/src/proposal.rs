@@ -254,7 +254,7 @@ fn check_vectors(
             vector_digest,
             has_graph_delta: !change.graph_delta.is_empty(),
             vector_offsets: (change.inserts.iter())
-                .map(|&(node_id, vector)| (node_id, locate_part(bytes, vector).start))
+                .map(|&(node_slot, vector)| (node_slot, locate_part(bytes, vector).start))
                 .collect(),
         });
     }

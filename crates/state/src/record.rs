@@ -27,7 +27,7 @@ use crate::varint::*;
 use output::RecordOutput;
 use std::ops::Range;
 use std::sync::Arc;
-use vecgraft_model::{Cursor, Digests, LogIndex, NodeId, Position, TableId};
+use vecgraft_model::{Cursor, Digests, LogIndex, Position, SlotIndex, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
 const FORMAT_VERSION: u8 = 4;
@@ -73,9 +73,9 @@ pub struct TableChange<'a> {
     pub table_id: TableId,
     /// The table's slot count after this record.
     pub slot_count: u32,
-    pub inserts: Vec<(NodeId, &'a [u8])>,
+    pub inserts: Vec<(SlotIndex, &'a [u8])>,
     /// Nodes to which no document refers any more.
-    pub releases: Vec<NodeId>,
+    pub releases: Vec<SlotIndex>,
     /// Empty if the graph does not change.
     pub graph_delta: &'a [u8],
     /// Free slots whose vectors become zero, in whole groups.
@@ -149,23 +149,23 @@ impl<'a> Record<'a> {
         for change in &self.table_changes {
             push_varint(&mut output.bytes, change.table_id.0.into());
             push_varint(&mut output.bytes, change.slot_count.into());
-            push_node_ids(
+            push_node_slots(
                 &mut output.bytes,
-                change.inserts.iter().map(|(node_id, _)| *node_id),
+                change.inserts.iter().map(|(node_slot, _)| *node_slot),
             );
             push_varint(&mut output.bytes, change.count_vector_bytes() as u64);
             for (_, vector) in &change.inserts {
                 output.push_part(vector);
             }
-            push_node_ids(&mut output.bytes, change.releases.iter().copied());
+            push_node_slots(&mut output.bytes, change.releases.iter().copied());
             output.push_string(change.graph_delta);
             let bounds = change
                 .cleared_slots
                 .iter()
                 .flat_map(|slots| [slots.start, slots.end]);
-            push_node_ids(
+            push_node_slots(
                 &mut output.bytes,
-                Vec::from_iter(bounds.map(NodeId)).into_iter(),
+                Vec::from_iter(bounds.map(SlotIndex)).into_iter(),
             );
         }
         output.join_parts()
@@ -288,8 +288,8 @@ impl<'a> Record<'a> {
 }
 
 impl TableChange<'_> {
-    pub(crate) fn iterate_cleared_slots(&self) -> impl Iterator<Item = NodeId> {
-        self.cleared_slots.iter().cloned().flatten().map(NodeId)
+    pub(crate) fn iterate_cleared_slots(&self) -> impl Iterator<Item = SlotIndex> {
+        self.cleared_slots.iter().cloned().flatten().map(SlotIndex)
     }
 
     pub fn count_vector_bytes(&self) -> usize {
@@ -299,15 +299,17 @@ impl TableChange<'_> {
     }
 }
 
-fn push_node_ids(output: &mut Vec<u8>, node_ids: impl ExactSizeIterator<Item = NodeId>) {
-    push_varint(output, 4 * node_ids.len() as u64);
-    node_ids.for_each(|node_id| output.extend(node_id.0.to_le_bytes()));
+fn push_node_slots(output: &mut Vec<u8>, node_slots: impl ExactSizeIterator<Item = SlotIndex>) {
+    push_varint(output, 4 * node_slots.len() as u64);
+    node_slots.for_each(|node_slot| output.extend(node_slot.0.to_le_bytes()));
 }
 
-fn take_node_ids(input: &mut &[u8]) -> Option<Vec<NodeId>> {
+fn take_node_slots(input: &mut &[u8]) -> Option<Vec<SlotIndex>> {
     let (words, remainder) = take_string(input)?.as_chunks();
-    let node_ids = words.iter().map(|word| NodeId(u32::from_le_bytes(*word)));
-    remainder.is_empty().then(|| node_ids.collect())
+    let node_slots = words
+        .iter()
+        .map(|word| SlotIndex(u32::from_le_bytes(*word)));
+    remainder.is_empty().then(|| node_slots.collect())
 }
 
 fn take_list<'a, Element>(
@@ -334,7 +336,7 @@ fn take_document_change<'a>(input: &mut &'a [u8]) -> Option<DocumentChange<'a>> 
 fn take_table_change<'a>(input: &mut &'a [u8], format_version: u8) -> Option<TableChange<'a>> {
     let table_id = TableId(take_varint_u32(input)?);
     let slot_count = take_varint_u32(input)?;
-    let inserted_ids = take_node_ids(input)?;
+    let inserted_ids = take_node_slots(input)?;
     let vectors = take_string(input)?;
     let vector_bytes = vectors
         .len()
@@ -349,7 +351,7 @@ fn take_table_change<'a>(input: &mut &'a [u8], format_version: u8) -> Option<Tab
             .into_iter()
             .zip(vectors.chunks(vector_bytes))
             .collect(),
-        releases: take_node_ids(input)?,
+        releases: take_node_slots(input)?,
         graph_delta: take_string(input)?,
         cleared_slots: match format_version {
             1 => Vec::new(),
@@ -359,7 +361,7 @@ fn take_table_change<'a>(input: &mut &'a [u8], format_version: u8) -> Option<Tab
 }
 
 fn take_slot_ranges(input: &mut &[u8]) -> Option<Vec<Range<u32>>> {
-    let bounds = take_node_ids(input)?;
+    let bounds = take_node_slots(input)?;
     let (pairs, remainder) = bounds.as_chunks();
     let ranges = pairs.iter().map(|[start, end]| start.0..end.0);
     remainder.is_empty().then(|| ranges.collect())

@@ -9,7 +9,7 @@ use crate::table::{Table, find_table};
 use std::num::Wrapping;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use vecgraft_model::{Cursor, IndexDefinition, LogIndex, NodeId, SchemaVersion, TableId};
+use vecgraft_model::{Cursor, IndexDefinition, LogIndex, SchemaVersion, SlotIndex, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAX_POSITION: u64 = (1 << 53) - 1;
@@ -139,30 +139,30 @@ pub(crate) fn check_slot_counts(
     Ok(())
 }
 
-/// Checks every node id and document version.
+/// Checks every slot index and document version.
 pub(crate) fn check_effects(
     record: &Record,
     catalog: &Catalog,
     tables: &[Arc<Table>],
     get_slot_count: impl Fn(&Table) -> u32,
 ) -> Result<(), String> {
-    let check_node = |table_id: TableId, node_id: NodeId| {
+    let check_node = |table_id: TableId, node_slot: SlotIndex| {
         let slot_count = match record.find_table_change(table_id) {
             Some(change) => change.slot_count,
             None => find_table(tables, table_id).map_or(0, |table| get_slot_count(table)),
         };
-        if node_id.0 < slot_count {
+        if node_slot.0 < slot_count {
             return Ok(());
         }
         Err(format!(
             "node {} of table {} is not below slot_count {slot_count}",
-            node_id.0, table_id.0
+            node_slot.0, table_id.0
         ))
     };
     for change in &record.table_changes {
-        let inserted_ids = change.inserts.iter().map(|(node_id, _)| node_id);
-        for node_id in inserted_ids.chain(&change.releases) {
-            check_node(change.table_id, *node_id)?;
+        let inserted_ids = change.inserts.iter().map(|(node_slot, _)| node_slot);
+        for node_slot in inserted_ids.chain(&change.releases) {
+            check_node(change.table_id, *node_slot)?;
         }
     }
     for document in record.list_new_documents() {
@@ -174,20 +174,25 @@ pub(crate) fn check_effects(
             ));
         }
         for reference in document.get_vector_references() {
-            check_node(reference.table_id, reference.node_id)?;
+            check_node(reference.table_id, reference.node_slot)?;
         }
     }
     Ok(())
 }
 
-fn hash_reference(table_id: TableId, node_id: NodeId) -> Wrapping<u64> {
-    let word = u64::from(table_id.0) << 32 | u64::from(node_id.0);
+fn hash_reference(table_id: TableId, node_slot: SlotIndex) -> Wrapping<u64> {
+    let word = u64::from(table_id.0) << 32 | u64::from(node_slot.0);
     Wrapping(xxh3_64(&word.to_le_bytes()))
 }
 
 pub(crate) fn hash_references(document: Document) -> Wrapping<u64> {
     (document.get_vector_references())
-        .map(|VectorReference { table_id, node_id }| hash_reference(table_id, node_id))
+        .map(
+            |VectorReference {
+                 table_id,
+                 node_slot,
+             }| hash_reference(table_id, node_slot),
+        )
         .sum()
 }
 
@@ -195,9 +200,9 @@ pub(crate) fn hash_references(document: Document) -> Wrapping<u64> {
 pub(crate) fn hash_node_changes(record: &Record) -> Wrapping<u64> {
     let mut sum = Wrapping(0);
     for change in &record.table_changes {
-        let hash_node = |node_id| hash_reference(change.table_id, node_id);
-        (change.inserts.iter()).for_each(|(node_id, _)| sum += hash_node(*node_id));
-        (change.releases.iter()).for_each(|node_id| sum -= hash_node(*node_id));
+        let hash_node = |node_slot| hash_reference(change.table_id, node_slot);
+        (change.inserts.iter()).for_each(|(node_slot, _)| sum += hash_node(*node_slot));
+        (change.releases.iter()).for_each(|node_slot| sum -= hash_node(*node_slot));
     }
     sum
 }

@@ -93,7 +93,8 @@ impl State {
         {
             // The body of a patch lacks the nodes that the document keeps.
             let has_node = |table_id: &TableId| {
-                (stored.iter().chain([&document])).any(|own| own.find_node_id(*table_id).is_some())
+                (stored.iter().chain([&document]))
+                    .any(|own| own.find_node_slot(*table_id).is_some())
             };
             let table_ids = index.table_ids.iter().flatten().copied();
             let mut filter_ids = SmallVec::<[_; 2]>::from_iter(table_ids.filter(has_node).map(Ok));

@@ -139,8 +139,9 @@ fn redo_table(
     // A version 1 delta reads stored vectors to recode them, so the vectors come first. Until then
     // a vector file can be newer than the slots' checksums, which a read would report as damage.
     write_inserts(run, table.id, |inserts| {
-        (inserts.iter())
-            .try_for_each(|&(node_id, vector)| table.vectors.write_unless_absent(node_id, vector))
+        (inserts.iter()).try_for_each(|&(node_slot, vector)| {
+            table.vectors.write_unless_absent(node_slot, vector)
+        })
     })?;
     let Some(graph) = graph else {
         return Ok(graph_mode);
@@ -150,7 +151,7 @@ fn redo_table(
         return Ok(GraphMode::Stale);
     }
     write_inserts(run, table.id, |inserts| {
-        (inserts.iter()).for_each(|&(node_id, vector)| graph.set_codes(node_id, vector));
+        (inserts.iter()).for_each(|&(node_slot, vector)| graph.set_codes(node_slot, vector));
         Ok(())
     })?;
     Ok(graph_mode)

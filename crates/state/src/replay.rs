@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_graph::{Graph, GraphError};
-use vecgraft_model::{Cursor, LogIndex, NodeId, TableId};
+use vecgraft_model::{Cursor, LogIndex, SlotIndex, TableId};
 use vecgraft_threads::drop_in_background;
 use vecgraft_vectors::{StorageConfig, VectorError};
 
@@ -114,7 +114,7 @@ pub fn map_ranges<Output: Send>(
 pub fn write_inserts(
     run: &[Entry],
     table_id: TableId,
-    write: impl Fn(&[(NodeId, &[u8])]) -> Result<(), VectorError> + Sync + Send,
+    write: impl Fn(&[(SlotIndex, &[u8])]) -> Result<(), VectorError> + Sync + Send,
 ) -> Result<(), VectorError> {
     let changes = || list_changes(run, table_id);
     if changes()
@@ -128,7 +128,7 @@ pub fn write_inserts(
         .flat_map(|change| &change.inserts)
         .copied()
         .collect();
-    let get_task = |insert: &(NodeId, &[u8])| insert.0.0 / TASK_SLOT_COUNT;
+    let get_task = |insert: &(SlotIndex, &[u8])| insert.0.0 / TASK_SLOT_COUNT;
     inserts.par_sort_by_key(get_task);
     (inserts.par_chunk_by(|left, right| get_task(left) == get_task(right))).try_for_each(write)
 }
@@ -158,7 +158,7 @@ pub(crate) fn prepare_slots(record: &Record, tables: &[Arc<Table>]) -> Result<()
 pub(crate) fn release_labels(record: &Record, tables: &[Arc<Table>]) {
     for change in &record.table_changes {
         let table = get_checked_table(tables, change);
-        (change.releases.iter()).for_each(|node_id| table.set_label(*node_id, None));
+        (change.releases.iter()).for_each(|node_slot| table.set_label(*node_slot, None));
     }
 }
 
@@ -167,7 +167,7 @@ pub(crate) fn release_labels(record: &Record, tables: &[Arc<Table>]) {
 pub(crate) fn set_labels(tables: &[Arc<Table>], document: Document, document_id: DocumentId) {
     for reference in document.get_vector_references() {
         if let Some(table) = find_table(tables, reference.table_id) {
-            table.set_label(reference.node_id, Some(document_id));
+            table.set_label(reference.node_slot, Some(document_id));
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::store::Store;
 use crate::table::Table;
 use crate::verify::compare_digest;
 use std::ops::Range;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_vectors::AlignedBuffer;
 
 /// Vectors per copy. A power of two, as `export_chunk` needs.
@@ -71,7 +71,7 @@ impl Store {
         let mut find_mismatch = |slots: Range<u32>| {
             let bytes = vectors.export_chunk(slots.clone(), &mut buffer).ok()?;
             let mut pairs = slots
-                .map(NodeId)
+                .map(SlotIndex)
                 .zip(bytes.chunks(vectors.get_vector_bytes()));
             Some(
                 pairs
@@ -88,7 +88,7 @@ impl Store {
             find_mismatch(slots)
         });
         match damaged_slot {
-            Some(NodeId(slot)) => Err(format!(
+            Some(SlotIndex(slot)) => Err(format!(
                 "the vector in slot {slot} of table {} does not match its checksum",
                 table.id.0
             )),

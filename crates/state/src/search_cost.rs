@@ -38,7 +38,11 @@ const TERM_BYTES: u64 = 32 << 10;
 
 /// Returns the width of the fixed beam that costs about as much as `query`.
 pub fn get_nominal_width(query: &SearchQuery) -> f64 {
-    let width_factor = if query.slack > 0.0 { 2.0 } else { 1.0 };
+    let width_factor = if query.distance_margin > 0.0 {
+        2.0
+    } else {
+        1.0
+    };
     (f64::from(query.effort) * width_factor).max(2.0 * query.result_count as f64)
 }
 

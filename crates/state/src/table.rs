@@ -1,4 +1,4 @@
-//! The state of one vector field: its vectors, their labels and their graph, all by `NodeId`.
+//! The state of one vector field: its vectors, their labels and their graph, all by `SlotIndex`.
 //!
 //! Invariants: a label is set under the publish lock, and cleared once its document is in the undo log.
 //! Between runs it is set exactly while a stored document refers to the node. A slot's vector is overwritten only by a
@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use vecgraft_distance::ExactQuery;
 use vecgraft_graph::{Graph, VectorSource};
 use vecgraft_memory::AtomicTable;
-use vecgraft_model::{NodeId, TableId, VectorAlgorithm, VectorOptions};
+use vecgraft_model::{SlotIndex, TableId, VectorAlgorithm, VectorOptions};
 use vecgraft_vectors::{
     AlignedBuffer, MIN_DISK_VECTOR_BYTES, StorageConfig, VectorError, VectorTable,
 };
@@ -64,10 +64,10 @@ impl Table {
         starts.map(move |start| start..slot_count.min(start.saturating_add(batch_length)))
     }
 
-    /// Replaces `node_ids` by the slots in `slots` that a document refers to.
-    pub fn list_labeled_nodes(&self, slots: Range<u32>, node_ids: &mut Vec<NodeId>) {
-        node_ids.clear();
-        node_ids.extend((slots.map(NodeId)).filter(|&node| self.get_label(node).is_some()));
+    /// Replaces `node_slots` by the slots in `slots` that a document refers to.
+    pub fn list_labeled_nodes(&self, slots: Range<u32>, node_slots: &mut Vec<SlotIndex>) {
+        node_slots.clear();
+        node_slots.extend((slots.map(SlotIndex)).filter(|&node| self.get_label(node).is_some()));
     }
 
     /// Returns the live nodes of the graph, which can differ from the documents by one record.
@@ -83,30 +83,30 @@ impl Table {
     /// Returns the document that refers to a node. It is exact for a document that has not changed
     /// since a pinned position.
     #[inline]
-    pub fn get_label(&self, node_id: NodeId) -> Option<DocumentId> {
-        if node_id.to_index() >= self.labels.get_capacity() {
+    pub fn get_label(&self, node_slot: SlotIndex) -> Option<DocumentId> {
+        if node_slot.to_index() >= self.labels.get_capacity() {
             return None;
         }
         DocumentId::from_label(
             self.labels
-                .get_cell(node_id.to_index())
+                .get_cell(node_slot.to_index())
                 .load(Ordering::Relaxed),
         )
     }
 
     #[inline]
-    pub fn prefetch_label(&self, node_id: NodeId) {
-        if node_id.to_index() < self.labels.get_capacity() {
-            self.labels.prefetch_row(node_id.to_index());
+    pub fn prefetch_label(&self, node_slot: SlotIndex) {
+        if node_slot.to_index() < self.labels.get_capacity() {
+            self.labels.prefetch_row(node_slot.to_index());
         }
     }
 
-    /// `node_id` must be below the slot count.
+    /// `node_slot` must be below the slot count.
     #[inline]
-    pub(crate) fn set_label(&self, node_id: NodeId, document_id: Option<DocumentId>) {
+    pub(crate) fn set_label(&self, node_slot: SlotIndex, document_id: Option<DocumentId>) {
         let label = document_id.map_or(0, DocumentId::to_label);
         self.labels
-            .get_cell(node_id.to_index())
+            .get_cell(node_slot.to_index())
             .store(label, Ordering::Relaxed);
     }
 
@@ -132,12 +132,12 @@ impl Table {
     pub fn write_vectors(
         &self,
         graph: Option<&Graph>,
-        inserts: &[(NodeId, &[u8])],
+        inserts: &[(SlotIndex, &[u8])],
     ) -> Result<(), VectorError> {
-        for &(node_id, vector) in inserts {
-            self.vectors.write_vector(node_id, vector)?;
+        for &(node_slot, vector) in inserts {
+            self.vectors.write_vector(node_slot, vector)?;
             if let Some(graph) = graph {
-                graph.set_code(node_id, vector);
+                graph.set_code(node_slot, vector);
             }
         }
         Ok(())
@@ -187,18 +187,18 @@ impl Table {
 /// A failed read is recorded by the vector table; see `VectorTable::get_damage`.
 impl VectorSource for Table {
     #[inline]
-    fn read_vector<'a>(&'a self, node: NodeId, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    fn read_vector<'a>(&'a self, node: SlotIndex, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         self.vectors.read_vector_or_zeros(node, buffer)
     }
 
     #[inline]
-    fn prefetch_vector(&self, node: NodeId) {
+    fn prefetch_vector(&self, node: SlotIndex) {
         self.vectors.prefetch_vector(node);
     }
 
     fn visit_vectors(
         &self,
-        nodes: &[NodeId],
+        nodes: &[SlotIndex],
         buffer: &mut Vec<u8>,
         visit: &mut dyn FnMut(usize, &[u8]),
     ) {
@@ -217,7 +217,7 @@ impl VectorSource for Table {
     fn measure_vectors(
         &self,
         query: &ExactQuery,
-        nodes: &[NodeId],
+        nodes: &[SlotIndex],
         _buffer: &mut Vec<u8>,
         visit: &mut dyn FnMut(usize, f32),
     ) {

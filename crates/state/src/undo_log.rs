@@ -16,7 +16,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering, fence};
 use std::sync::{Arc, OnceLock, Weak};
 use vecgraft_graph::HistoryBytes;
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_vectors::{AlignedBuffer, Fingerprint, VectorError};
 
 /// The log may use the store's memory limit divided by this, within the two bounds below.
@@ -224,18 +224,20 @@ impl UndoLog {
         if !retention.released_slots.is_empty() {
             for change in run.iter().flat_map(|entry| &entry.record.table_changes) {
                 let (table_id, table) = (change.table_id, get_checked_table(tables, change));
-                let node_ids: Vec<_> = (change.inserts.iter())
-                    .map(|&(node_id, _)| node_id)
+                let node_slots: Vec<_> = (change.inserts.iter())
+                    .map(|&(node_slot, _)| node_slot)
                     .chain(change.iterate_cleared_slots())
-                    .filter(|&node_id| {
-                        (retention.released_slots)
-                            .contains_key(&VectorReference { table_id, node_id })
+                    .filter(|&node_slot| {
+                        (retention.released_slots).contains_key(&VectorReference {
+                            table_id,
+                            node_slot,
+                        })
                     })
                     .collect();
-                if !node_ids.is_empty() {
+                if !node_slots.is_empty() {
                     retention.newest_vector_bytes +=
-                        node_ids.len() * table.vectors.get_vector_bytes();
-                    slots.push((table, node_ids));
+                        node_slots.len() * table.vectors.get_vector_bytes();
+                    slots.push((table, node_slots));
                 }
             }
         }
@@ -313,7 +315,7 @@ impl UndoLog {
 pub struct OverwrittenSlots<'a> {
     /// `None` if there are no slots.
     version: Option<Arc<Version>>,
-    slots: Vec<(&'a Table, Vec<NodeId>)>,
+    slots: Vec<(&'a Table, Vec<SlotIndex>)>,
 }
 
 impl OverwrittenSlots<'_> {
@@ -324,16 +326,16 @@ impl OverwrittenSlots<'_> {
             return Ok(());
         };
         let (mut vectors, mut buffer) = (Vec::new(), AlignedBuffer::default());
-        for (table, node_ids) in self.slots {
-            let get_reference = |node_id| VectorReference {
+        for (table, node_slots) in self.slots {
+            let get_reference = |node_slot| VectorReference {
                 table_id: table.id,
-                node_id,
+                node_slot,
             };
             let (absent_ids, present_ids): (Vec<_>, Vec<_>) =
-                (node_ids.into_iter()).partition(|&node_id| table.vectors.is_absent(node_id));
-            vectors.extend(absent_ids.into_iter().map(|node_id| {
-                let fingerprint = table.vectors.get_fingerprint(node_id);
-                (get_reference(node_id), OldVector::Absent { fingerprint })
+                (node_slots.into_iter()).partition(|&node_slot| table.vectors.is_absent(node_slot));
+            vectors.extend(absent_ids.into_iter().map(|node_slot| {
+                let fingerprint = table.vectors.get_fingerprint(node_slot);
+                (get_reference(node_slot), OldVector::Absent { fingerprint })
             }));
             (table.vectors).visit_vectors(&present_ids, &mut buffer, |index, vector| {
                 let reference = get_reference(present_ids[index]);

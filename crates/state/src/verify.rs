@@ -10,7 +10,7 @@ use crate::table::{Table, find_table};
 use rayon::prelude::*;
 use std::ops::Range;
 use vecgraft_graph::{Graph, SlotState};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Nodes per parallel task.
 const TASK_NODE_COUNT: u32 = 1 << 14;
@@ -44,7 +44,7 @@ impl State {
     /// Call it once documents and labels are exact.
     pub(crate) fn finish_torn_copy(&mut self) {
         let rows = self.keyspace.repair_node_filters(|reference| {
-            find_table(&self.tables, reference.table_id)?.get_label(reference.node_id)
+            find_table(&self.tables, reference.table_id)?.get_label(reference.node_slot)
         });
         self.list_sketched_tables().update_sketches(&rows);
         self.may_be_torn = false;
@@ -91,18 +91,18 @@ fn weight_by_stripe(digest: u64, stripe_index: u32) -> u64 {
 }
 
 fn sum_label_digests(table: &Table, layout: ShardLayout) -> u64 {
-    let compute_digest = |node_id| {
-        let address = layout.get_slot_address(table.get_label(node_id)?);
+    let compute_digest = |node_slot| {
+        let address = layout.get_slot_address(table.get_label(node_slot)?);
         let reference = VectorReference {
             table_id: table.id,
-            node_id,
+            node_slot,
         };
         let digest = compute_reference_digest(reference, address.slot_index);
         Some(weight_by_stripe(digest, address.stripe_index))
     };
     let sum_digests = |slots: Range<u32>| {
         slots
-            .map(NodeId)
+            .map(SlotIndex)
             .filter_map(compute_digest)
             .fold(0, u64::wrapping_add)
     };
@@ -118,16 +118,16 @@ pub fn check_graph(table: &Table, graph: &Graph) -> Result<(), String> {
         .verify_targets()
         .and_then(|()| graph.verify_codes())
         .map_err(|error| format!("table {table_id}: {error}"))?;
-    let is_mismatched = |&node_id: &NodeId| {
-        (graph.get_state(node_id) == SlotState::Live) != table.get_label(node_id).is_some()
+    let is_mismatched = |&node_slot: &SlotIndex| {
+        (graph.get_state(node_slot) == SlotState::Live) != table.get_label(node_slot).is_some()
     };
     let slot_count = table.get_slot_count().max(graph.get_counts().slot_count);
     split_slots(slot_count)
-        .find_map_any(|slots| slots.map(NodeId).find(is_mismatched))
-        .map_or(Ok(()), |node_id| {
-            let (state, label) = (graph.get_state(node_id), table.get_label(node_id));
+        .find_map_any(|slots| slots.map(SlotIndex).find(is_mismatched))
+        .map_or(Ok(()), |node_slot| {
+            let (state, label) = (graph.get_state(node_slot), table.get_label(node_slot));
             Err(format!(
-                "{node_id:?} of table {table_id} is {state:?}, but its label is {label:?}"
+                "{node_slot:?} of table {table_id} is {state:?}, but its label is {label:?}"
             ))
         })
 }

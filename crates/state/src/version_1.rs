@@ -53,7 +53,7 @@ struct TableEntry {
 #[derive(Deserialize)]
 struct Calibration {
     table_id: TableId,
-    /// The slack in thousandths in the upper half, and the beam width in the lower one.
+    /// The distance margin in thousandths in the upper half, and the beam width in the lower one.
     effort: Option<u32>,
     measured_recall: f32,
     _live_count: u32,
@@ -121,8 +121,8 @@ impl From<TableEntry> for catalog::TableEntry {
 
 impl From<Calibration> for effort::Calibration {
     fn from(old: Calibration) -> Self {
-        let slack = old.effort.map(|word| (word >> 16) as f32 / 1000.0);
-        let levels = effort::EffortLevels::from_slack(slack);
+        let distance_margin = old.effort.map(|word| (word >> 16) as f32 / 1000.0);
+        let levels = effort::EffortLevels::from_distance_margin(distance_margin);
         Self::from_levels(old.table_id, levels, old.measured_recall, 0)
     }
 }

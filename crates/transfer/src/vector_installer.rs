@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use vecgraft_model::{LogIndex, NodeId};
+use vecgraft_model::{LogIndex, SlotIndex};
 use vecgraft_store::{ChunkId, ExportSnapshot, Manifest, SnapshotError, Store, VectorTableHandle};
 use vecgraft_vectors::AlignedBuffer;
 
@@ -62,7 +62,7 @@ impl VectorInstaller {
             let slot_count = (slots.start..slots.end.min(table.get_slot_count())).len();
             let vectors = &bytes[..bytes.len().min(slot_count * table.get_vector_bytes())];
             INSTALL_BUFFER.with_borrow_mut(|buffer| {
-                table.install_vectors(NodeId(slots.start), vectors, buffer)
+                table.install_vectors(SlotIndex(slots.start), vectors, buffer)
             })?;
         }
         let is_current =
@@ -129,7 +129,7 @@ mod tests {
         let table = store
             .get_vector_table(chunk_id.get_table_id().unwrap())
             .unwrap();
-        table.import_fingerprints(NodeId(0), &[table.get_fingerprint(NodeId(0))]);
+        table.import_fingerprints(SlotIndex(0), &[table.get_fingerprint(SlotIndex(0))]);
         let other_vector = vec![1; table.get_vector_bytes()];
         for (role, source_index, expected) in [
             (SourceRole::Donor, start_index - 1, false),

@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use std::error::Error;
 use std::thread;
 use std::time::Instant;
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_vectors::{AlignedBuffer, StorageConfig, VectorTable};
 
 const TABLE_BYTES: usize = 4 << 30;
@@ -50,7 +50,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let scanned_slots = Vec::from_iter(
             (0..SCAN_SLOT_COUNT)
                 .filter(|slot| slot % 20 != 0)
-                .map(NodeId),
+                .map(SlotIndex),
         );
         let seconds = time_threads(1, |_, buffer| {
             (table.visit_vectors(&scanned_slots, buffer, |_, _| {}))
@@ -65,7 +65,7 @@ fn main() -> Result<(), Box<dyn Error>> {
                 let mut rng = SmallRng::seed_from_u64(thread_index.into());
                 for _ in 0..BATCH_COUNT / thread_count as usize {
                     let slots = [(); BATCH_SLOT_COUNT]
-                        .map(|()| NodeId(rng.random_range(SCAN_SLOT_COUNT..slot_count)));
+                        .map(|()| SlotIndex(rng.random_range(SCAN_SLOT_COUNT..slot_count)));
                     let check_vector = |index: usize, vector: &[u8]| {
                         assert_eq!(vector[0], (slots[index].0 / CHUNK_SLOT_COUNT) as u8)
                     };

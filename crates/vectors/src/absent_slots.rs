@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::{AcqRel, Acquire};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use vecgraft_memory::AtomicTable;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 const SLOTS_PER_WORD: u32 = u64::BITS;
 /// Separate locks, so that `apply` seldom waits for an installing thread.
@@ -67,7 +67,7 @@ impl AbsentSlots {
     }
 
     #[inline]
-    pub fn contains_slot(&self, slot: NodeId) -> bool {
+    pub fn contains_slot(&self, slot: SlotIndex) -> bool {
         self.count_slots() > 0 && self.load_word(slot.0) & get_bit(slot.0) != 0
     }
 

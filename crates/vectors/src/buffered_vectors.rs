@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Separate locks, so that searches seldom wait for a write or for one another.
 const PARTITION_COUNT: usize = 64;
@@ -46,7 +46,7 @@ impl Drop for BufferedVectors {
 pub(crate) struct LockedSlot<'a> {
     entries: MutexGuard<'a, BTreeMap<u32, Entry>>,
     owner: &'a BufferedVectors,
-    slot: NodeId,
+    slot: SlotIndex,
 }
 
 impl BufferedVectors {
@@ -67,7 +67,7 @@ impl BufferedVectors {
         self.total_bytes.load(SeqCst)
     }
 
-    pub fn lock_slot(&self, slot: NodeId) -> LockedSlot<'_> {
+    pub fn lock_slot(&self, slot: SlotIndex) -> LockedSlot<'_> {
         LockedSlot {
             entries: self.partitions[slot.to_index() % PARTITION_COUNT].0.lock(),
             owner: self,

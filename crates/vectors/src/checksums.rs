@@ -7,11 +7,11 @@ use crate::fingerprint::{Fingerprint, HASH_WORD_COUNT};
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64, fence};
 use vecgraft_memory::AtomicTable;
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 
 /// Returns what a slot with `checksum` adds to the vectors digest.
 #[inline]
-fn compute_slot_digest(table_id: TableId, slot: NodeId, checksum: u32) -> u64 {
+fn compute_slot_digest(table_id: TableId, slot: SlotIndex, checksum: u32) -> u64 {
     if checksum == 0 {
         return 0;
     }
@@ -21,7 +21,7 @@ fn compute_slot_digest(table_id: TableId, slot: NodeId, checksum: u32) -> u64 {
 
 /// Returns what a slot with `hash` adds to the hash digest.
 #[inline]
-fn compute_hash_digest(table_id: TableId, slot: NodeId, hash: [u32; HASH_WORD_COUNT]) -> u64 {
+fn compute_hash_digest(table_id: TableId, slot: SlotIndex, hash: [u32; HASH_WORD_COUNT]) -> u64 {
     if hash == [0; HASH_WORD_COUNT] {
         return 0;
     }
@@ -93,7 +93,7 @@ impl Checksums {
     }
 
     #[inline]
-    pub fn get_checksum(&self, slot: NodeId) -> u32 {
+    pub fn get_checksum(&self, slot: SlotIndex) -> u32 {
         if slot.to_index() >= self.cells.get_capacity() {
             return 0;
         }
@@ -102,7 +102,7 @@ impl Checksums {
 
     /// The result is torn if the slot is being written.
     #[inline]
-    pub fn peek_fingerprint(&self, slot: NodeId) -> Fingerprint {
+    pub fn peek_fingerprint(&self, slot: SlotIndex) -> Fingerprint {
         if slot.to_index() >= self.cells.get_capacity().min(self.hashes.get_capacity()) {
             return Fingerprint::default();
         }
@@ -114,7 +114,7 @@ impl Checksums {
     }
 
     /// Returns a fingerprint that the slot has had, even if it is being written. No writer waits.
-    pub fn get_fingerprint(&self, slot: NodeId) -> Fingerprint {
+    pub fn get_fingerprint(&self, slot: SlotIndex) -> Fingerprint {
         loop {
             let finished_count = self.finished_write_count.load(Acquire);
             let fingerprint = self.peek_fingerprint(slot);
@@ -126,11 +126,16 @@ impl Checksums {
         }
     }
 
-    pub fn compute_digest_delta(&self, slot: NodeId, checksum: u32) -> u64 {
+    pub fn compute_digest_delta(&self, slot: SlotIndex, checksum: u32) -> u64 {
         self.compute_replacement_delta(slot, self.get_checksum(slot), checksum)
     }
 
-    pub fn compute_replacement_delta(&self, slot: NodeId, old_checksum: u32, checksum: u32) -> u64 {
+    pub fn compute_replacement_delta(
+        &self,
+        slot: SlotIndex,
+        old_checksum: u32,
+        checksum: u32,
+    ) -> u64 {
         compute_slot_digest(self.table_id, slot, checksum).wrapping_sub(compute_slot_digest(
             self.table_id,
             slot,
@@ -142,14 +147,15 @@ impl Checksums {
     /// while it runs, so `fingerprints` must not be computed lazily.
     pub fn set_fingerprints(
         &self,
-        first_slot: NodeId,
+        first_slot: SlotIndex,
         fingerprints: impl IntoIterator<Item = Fingerprint>,
     ) {
         let (mut digest_delta, mut hash_digest_delta) = (0u64, 0u64);
         self.started_write_count.fetch_add(1, Relaxed);
         fence(Release);
-        for (Fingerprint { checksum, hash }, slot) in
-            fingerprints.into_iter().zip((first_slot.0..).map(NodeId))
+        for (Fingerprint { checksum, hash }, slot) in fingerprints
+            .into_iter()
+            .zip((first_slot.0..).map(SlotIndex))
         {
             digest_delta = digest_delta.wrapping_add(self.compute_digest_delta(slot, checksum));
             let old_hash = self.peek_fingerprint(slot).hash;

@@ -13,7 +13,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use vecgraft_disk::{AlignedBuffer, BlockFile, MAX_RANGE_COUNT, ScatteredReader};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_threads::roles::VECTOR_FLUSHER;
 
 pub(crate) struct DiskRows {
@@ -67,7 +67,7 @@ impl DiskRows {
     pub fn write_vector(
         &self,
         checksums: &Checksums,
-        slot: NodeId,
+        slot: SlotIndex,
         vector: &[u8],
     ) -> Result<(), VectorError> {
         assert_eq!(
@@ -92,7 +92,7 @@ impl DiskRows {
     pub fn visit_vectors(
         &self,
         checksums: &Checksums,
-        slots: &[NodeId],
+        slots: &[SlotIndex],
         vector: &mut [u8],
         visit: &mut dyn FnMut(usize, &[u8]),
     ) -> Result<(), VectorError> {
@@ -163,7 +163,7 @@ impl DiskRows {
             return Ok(());
         };
         for (slot, vector) in slots
-            .map(NodeId)
+            .map(SlotIndex)
             .zip(bytes.chunks_mut(self.layout.vector_bytes))
         {
             if checksums.compute_checksum(vector) != checksums.get_checksum(slot) {
@@ -179,7 +179,7 @@ impl DiskRows {
         &self,
         file: &BlockFile,
         checksums: &Checksums,
-        slot: NodeId,
+        slot: SlotIndex,
         vector: &mut [u8],
     ) -> Result<(), VectorError> {
         let locked_slot = self.buffer.vectors.lock_slot(slot);
@@ -206,7 +206,7 @@ impl DiskRows {
     fn read_slot_uncached(
         &self,
         file: &BlockFile,
-        slot: NodeId,
+        slot: SlotIndex,
         vector: &mut [u8],
     ) -> Result<(), VectorError> {
         let sectors = self

@@ -5,7 +5,7 @@ use crate::table::Rows;
 use crate::{VectorError, VectorTable};
 use std::ops::Range;
 use vecgraft_disk::{AlignedBuffer, BlockFile};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Vectors are stored, summed and visited in runs of this size, which stay in the CPU cache.
 const RUN_BYTES: usize = 128 << 10;
@@ -13,7 +13,7 @@ const RUN_BYTES: usize = 128 << 10;
 /// Consecutive slots that are being overwritten. Fill the bytes, then call [`Self::finish`].
 pub struct ChunkImport<'a> {
     table: &'a VectorTable,
-    first_slot: NodeId,
+    first_slot: SlotIndex,
     bytes: &'a mut [u8],
     is_in_file: bool,
 }
@@ -32,7 +32,7 @@ impl ChunkImport<'_> {
 
     /// Stores the vectors and their checksums. It calls `visit(first_slot, vectors)` for runs of
     /// whole vectors that are still in the CPU cache, so that the caller can compute their codes.
-    pub fn finish(self, visit: impl FnMut(NodeId, &[u8])) -> Result<(), VectorError> {
+    pub fn finish(self, visit: impl FnMut(SlotIndex, &[u8])) -> Result<(), VectorError> {
         (self.table).store_vectors(self.first_slot, self.bytes, self.is_in_file, visit)
     }
 }
@@ -47,7 +47,7 @@ impl VectorTable {
     ) -> ChunkImport<'a> {
         ChunkImport {
             table: self,
-            first_slot: NodeId(slots.start),
+            first_slot: SlotIndex(slots.start),
             bytes: buffer.get_bytes_mut(slots.len() * self.layout.vector_bytes),
             is_in_file: false,
         }
@@ -56,10 +56,10 @@ impl VectorTable {
     /// Like an import that is filled with `vectors`. Only disk mode copies them to `buffer`.
     pub fn import_vectors(
         &self,
-        first_slot: NodeId,
+        first_slot: SlotIndex,
         vectors: &[u8],
         buffer: &mut AlignedBuffer,
-        visit: impl FnMut(NodeId, &[u8]),
+        visit: impl FnMut(SlotIndex, &[u8]),
     ) -> Result<(), VectorError> {
         if self.is_resident() {
             return self.store_vectors(first_slot, vectors, false, visit);
@@ -71,16 +71,16 @@ impl VectorTable {
 
     fn store_vectors(
         &self,
-        mut slot: NodeId,
+        mut slot: SlotIndex,
         bytes: &[u8],
         is_in_file: bool,
-        mut visit: impl FnMut(NodeId, &[u8]),
+        mut visit: impl FnMut(SlotIndex, &[u8]),
     ) -> Result<(), VectorError> {
         let vector_bytes = self.layout.vector_bytes;
         let slots = slot.0..slot.0 + (bytes.len() / vector_bytes) as u32;
         self.reserve_slots(slots.end);
         let group_starts = slots.step_by(self.get_group_slot_count() as usize);
-        group_starts.for_each(|slot| self.mark_used(NodeId(slot)));
+        group_starts.for_each(|slot| self.mark_used(SlotIndex(slot)));
         let zero_runs = self.list_zero_runs(slot, bytes);
         if let (Rows::Disk(rows), false) = (&self.rows, is_in_file) {
             self.write_to_file(rows, slot, bytes, &zero_runs)?;
@@ -107,7 +107,7 @@ impl VectorTable {
     pub(crate) fn write_to_file(
         &self,
         rows: &DiskRows,
-        first_slot: NodeId,
+        first_slot: SlotIndex,
         bytes: &[u8],
         zero_runs: &[Range<u32>],
     ) -> Result<(), VectorError> {

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_memory::AtomicTable;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 pub(crate) struct ImportedSlots {
     flags: AtomicTable<AtomicU8>,
@@ -26,15 +26,15 @@ impl ImportedSlots {
     }
 
     /// Returns whether the file still holds the vector that `slot` was imported with.
-    pub fn contains_slot(&self, slot: NodeId) -> bool {
+    pub fn contains_slot(&self, slot: SlotIndex) -> bool {
         (self.find_flag(slot)).is_some_and(|flag| flag.load(Relaxed) == 1)
     }
 
-    pub fn forget_slot(&self, slot: NodeId) {
+    pub fn forget_slot(&self, slot: SlotIndex) {
         self.find_flag(slot).inspect(|flag| flag.store(0, Relaxed));
     }
 
-    fn find_flag(&self, slot: NodeId) -> Option<&AtomicU8> {
+    fn find_flag(&self, slot: SlotIndex) -> Option<&AtomicU8> {
         (slot.to_index() < self.flags.get_capacity()).then(|| self.flags.get_cell(slot.to_index()))
     }
 }

@@ -10,19 +10,19 @@ use crate::table::Rows;
 use crate::{Fingerprint, VectorError, VectorTable};
 use std::ops::Range;
 use vecgraft_disk::AlignedBuffer;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 impl VectorTable {
     /// Returns the fingerprint of the slot's vector, which may be absent. During a write it is that
     /// of the old or the new vector.
     #[inline]
-    pub fn get_fingerprint(&self, slot: NodeId) -> Fingerprint {
+    pub fn get_fingerprint(&self, slot: SlotIndex) -> Fingerprint {
         self.checksums.get_fingerprint(slot)
     }
 
     /// Like [`Self::get_fingerprint`], but the result is torn if the slot is being written.
     #[inline]
-    pub fn peek_fingerprint(&self, slot: NodeId) -> Fingerprint {
+    pub fn peek_fingerprint(&self, slot: SlotIndex) -> Fingerprint {
         self.checksums.peek_fingerprint(slot)
     }
 
@@ -33,7 +33,7 @@ impl VectorTable {
 
     /// Once this is false for a slot of a loaded table that is not remote, it stays false.
     #[inline]
-    pub fn is_absent(&self, slot: NodeId) -> bool {
+    pub fn is_absent(&self, slot: SlotIndex) -> bool {
         self.absent.contains_slot(slot)
     }
 
@@ -42,13 +42,13 @@ impl VectorTable {
         self.absent.count_slots()
     }
 
-    pub fn find_absent_slot(&self, slots: Range<u32>) -> Option<NodeId> {
-        self.absent.find_slot(slots).map(NodeId)
+    pub fn find_absent_slot(&self, slots: Range<u32>) -> Option<SlotIndex> {
+        self.absent.find_slot(slots).map(SlotIndex)
     }
 
     /// Sets the fingerprints of the slots from `first_slot` on, and makes them absent. Only for a table
     /// that is being loaded.
-    pub fn import_fingerprints(&self, first_slot: NodeId, fingerprints: &[Fingerprint]) {
+    pub fn import_fingerprints(&self, first_slot: SlotIndex, fingerprints: &[Fingerprint]) {
         let slots = first_slot.0..first_slot.0 + fingerprints.len() as u32;
         self.reserve_slots(slots.end);
         self.limit_stored_slots(0);
@@ -64,7 +64,7 @@ impl VectorTable {
 
     /// Like `write_vector`, but an absent slot stays absent and gets only the fingerprint: the first
     /// write to a huge page zeroes all of it. No installation may run meanwhile.
-    pub fn write_unless_absent(&self, slot: NodeId, vector: &[u8]) -> Result<(), VectorError> {
+    pub fn write_unless_absent(&self, slot: SlotIndex, vector: &[u8]) -> Result<(), VectorError> {
         if !self.is_absent(slot) {
             return self.write_vector(slot, vector);
         }
@@ -74,7 +74,7 @@ impl VectorTable {
     }
 
     /// Installs one vector if its slot is absent and has its fingerprint. It does not wait for the disk.
-    pub fn install_vector(&self, slot: NodeId, vector: &[u8]) -> Result<(), VectorError> {
+    pub fn install_vector(&self, slot: SlotIndex, vector: &[u8]) -> Result<(), VectorError> {
         let Rows::Disk(rows) = &self.rows else {
             return self.install_vectors(slot, vector, &mut AlignedBuffer::default());
         };
@@ -93,7 +93,7 @@ impl VectorTable {
     /// fingerprints. They must not cross a multiple of 65,536 slots. Only disk mode uses `buffer`.
     pub fn install_vectors(
         &self,
-        first_slot: NodeId,
+        first_slot: SlotIndex,
         vectors: &[u8],
         buffer: &mut AlignedBuffer,
     ) -> Result<(), VectorError> {
@@ -106,7 +106,7 @@ impl VectorTable {
             |slot: u32| &vectors[(slot - first_slot.0) as usize * vector_bytes..][..vector_bytes];
         let mut matches = Vec::with_capacity(slots.len());
         let has_fingerprint = |slot| {
-            self.compute_fingerprint(get_vector(slot)) == self.peek_fingerprint(NodeId(slot))
+            self.compute_fingerprint(get_vector(slot)) == self.peek_fingerprint(SlotIndex(slot))
         };
         let _flush_guard = match &self.rows {
             Rows::Memory(_) => None,
@@ -118,7 +118,7 @@ impl VectorTable {
                         .chunks_exact(vector_bytes)
                         .map(|vector| self.compute_fingerprint(vector)),
                 );
-                let pairs = slots.clone().map(NodeId).zip(&fingerprints);
+                let pairs = slots.clone().map(SlotIndex).zip(&fingerprints);
                 matches.extend(pairs.map(|(slot, actual)| *actual == self.peek_fingerprint(slot)));
                 // A slot that is written from here on stays in the write buffer, and no other call
                 // writes to the file until these slots are marked as present.
@@ -134,7 +134,7 @@ impl VectorTable {
             }
             // A slot that is still absent has had the same fingerprint since the table was verified.
             let word = self.absent.lock_word(part.start);
-            for slot in part.map(NodeId) {
+            for slot in part.map(SlotIndex) {
                 if !matches[(slot.0 - first_slot.0) as usize] || !self.is_absent(slot) {
                     continue;
                 }
@@ -156,11 +156,11 @@ impl VectorTable {
     fn write_late_vectors(
         &self,
         rows: &DiskRows,
-        first_slot: NodeId,
+        first_slot: SlotIndex,
         bytes: &mut [u8],
         fingerprints: &[Fingerprint],
     ) -> Result<(), VectorError> {
-        let slots = (first_slot.0..).map(NodeId);
+        let slots = (first_slot.0..).map(SlotIndex);
         for ((vector, slot), fingerprint) in bytes
             .chunks_mut(self.layout.vector_bytes)
             .zip(slots)
@@ -180,14 +180,14 @@ impl VectorTable {
 
     /// Fails if one of `slots` is absent.
     #[inline]
-    pub(crate) fn check_presence(&self, slots: &[NodeId]) -> Result<(), VectorError> {
+    pub(crate) fn check_presence(&self, slots: &[SlotIndex]) -> Result<(), VectorError> {
         if self.count_absent_slots() == 0 {
             return Ok(());
         }
         self.report_absence(slots.iter().copied().find(|slot| self.is_absent(*slot)))
     }
 
-    pub(crate) fn report_absence(&self, slot: Option<NodeId>) -> Result<(), VectorError> {
+    pub(crate) fn report_absence(&self, slot: Option<SlotIndex>) -> Result<(), VectorError> {
         slot.map_or(Ok(()), |slot| Err(VectorError::Absent { slot: slot.0 }))
     }
 }

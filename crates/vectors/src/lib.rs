@@ -1,4 +1,4 @@
-//! Full-precision vectors by [`NodeId`](vecgraft_model::NodeId), in memory or on disk.
+//! Full-precision vectors by [`SlotIndex`](vecgraft_model::SlotIndex), in memory or on disk.
 //!
 //! This crate knows nothing of element types, liveness or the log: a vector is a byte string of
 //! fixed length, and a slot keeps its bytes until it is overwritten. A slot that was loaded with

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU8, AtomicU64};
 use vecgraft_disk::BLOCK_BYTES;
 use vecgraft_distance::ExactQuery;
 use vecgraft_memory::{AtomicTable, RowTable, append_shared_bytes, copy_shared_bytes};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Bytes that a batched read prefetches ahead of the vector that it visits.
 const PREFETCH_BYTES: usize = 6 << 10;
@@ -59,7 +59,7 @@ impl MemoryRows {
 
     /// Calls `visit(index, row)` for each `slots[index]` in order, and prefetches the later ones.
     #[inline]
-    pub fn visit_rows(&self, slots: &[NodeId], mut visit: impl FnMut(usize, &[AtomicU8])) {
+    pub fn visit_rows(&self, slots: &[SlotIndex], mut visit: impl FnMut(usize, &[AtomicU8])) {
         let prefetch_distance = self.prefetch_first_rows(slots);
         for (index, slot) in slots.iter().enumerate() {
             if let Some(later_slot) = slots.get(index + prefetch_distance) {
@@ -74,7 +74,7 @@ impl MemoryRows {
     pub fn measure_rows(
         &self,
         query: &ExactQuery,
-        slots: &[NodeId],
+        slots: &[SlotIndex],
         mut visit: impl FnMut(usize, f32),
     ) {
         let prefetch_distance = self.prefetch_first_rows(slots);
@@ -92,7 +92,7 @@ impl MemoryRows {
 
     /// Returns how many rows a loop over `slots` prefetches ahead, and prefetches that many.
     #[inline]
-    fn prefetch_first_rows(&self, slots: &[NodeId]) -> usize {
+    fn prefetch_first_rows(&self, slots: &[SlotIndex]) -> usize {
         let row_count =
             PREFETCH_BYTES.div_ceil(self.rows.get_row_bytes().max(MIN_PREFETCH_ROW_BYTES));
         for slot in slots.iter().take(row_count) {

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, fence};
 use vecgraft_disk::BLOCK_BYTES;
 use vecgraft_memory::AtomicTable;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// A table gives up its huge pages while more than one slot in this many is released, because the
 /// kernel would fill the released pages again in order to form them.
@@ -70,7 +70,7 @@ impl VectorTable {
         u64::from(self.get_released_slot_count()) * self.layout.vector_bytes as u64
     }
 
-    pub fn is_slot_released(&self, slot: NodeId) -> bool {
+    pub fn is_slot_released(&self, slot: SlotIndex) -> bool {
         let (flags, index) = (
             &self.released.flags,
             slot.0 / self.released.group_slot_count,
@@ -88,8 +88,10 @@ impl VectorTable {
             Rows::Memory(rows) => {
                 // After this, no late vector can be installed in the rows that are cleared below.
                 self.absent.overwrite_slots(slots.clone(), |part| {
-                    (self.checksums)
-                        .set_fingerprints(NodeId(part.start), part.map(|_| Fingerprint::default()));
+                    (self.checksums).set_fingerprints(
+                        SlotIndex(part.start),
+                        part.map(|_| Fingerprint::default()),
+                    );
                     Ok::<_, VectorError>(())
                 })?;
                 fence(Release);
@@ -102,7 +104,7 @@ impl VectorTable {
                 for slot in slots.clone() {
                     rows.buffer.wait_for_capacity();
                     self.absent.overwrite_slots(slot..slot + 1, |_| {
-                        rows.write_vector(&self.checksums, NodeId(slot), &zeros)
+                        rows.write_vector(&self.checksums, SlotIndex(slot), &zeros)
                     })?;
                 }
             }
@@ -112,7 +114,7 @@ impl VectorTable {
     }
 
     /// Lists the runs of whole groups that are zero among `bytes`, the vectors from `first_slot` on.
-    pub(crate) fn list_zero_runs(&self, first_slot: NodeId, bytes: &[u8]) -> Vec<Range<u32>> {
+    pub(crate) fn list_zero_runs(&self, first_slot: SlotIndex, bytes: &[u8]) -> Vec<Range<u32>> {
         let vector_bytes = self.layout.vector_bytes;
         let get_offset = |slot: u32| (slot - first_slot.0) as usize * vector_bytes;
         let slots = first_slot.0..first_slot.0 + (bytes.len() / vector_bytes) as u32;
@@ -161,7 +163,7 @@ impl VectorTable {
 
     /// Call it before `slot` is written.
     #[inline]
-    pub(crate) fn mark_used(&self, slot: NodeId) {
+    pub(crate) fn mark_used(&self, slot: SlotIndex) {
         let groups = &self.released;
         let index = (slot.0 / groups.group_slot_count) as usize;
         if self.is_slot_released(slot) && groups.flags.get_cell(index).swap(0, Relaxed) == 1 {

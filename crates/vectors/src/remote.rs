@@ -6,7 +6,7 @@
 use crate::{Fingerprint, VectorTable};
 use std::ops::Range;
 use std::sync::atomic::Ordering::{AcqRel, Acquire};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// The value of `VectorTable::stored_slot_limit` while every vector is stored.
 pub(crate) const NO_SLOT_LIMIT: u32 = u32::MAX;
@@ -37,6 +37,6 @@ impl VectorTable {
 
     pub(crate) fn write_fingerprints(&self, slots: Range<u32>, fingerprint: Fingerprint) {
         self.absent.mark_absent(slots.clone());
-        (self.checksums).set_fingerprints(NodeId(slots.start), slots.map(|_| fingerprint));
+        (self.checksums).set_fingerprints(SlotIndex(slots.start), slots.map(|_| fingerprint));
     }
 }

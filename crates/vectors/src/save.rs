@@ -14,7 +14,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES, BlockFile};
 use vecgraft_memory::CONTIGUOUS_ROW_COUNT;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Blocks copied before each wait for the log.
 const BATCH_BLOCK_COUNT: usize = 2048;
@@ -130,7 +130,7 @@ impl VectorTable {
                 // The file may hold the intact copy of a vector that is damaged in memory.
                 if (!is_readable || vector != saved_vector)
                     && self.checksums.compute_checksum(vector)
-                        == self.checksums.get_checksum(NodeId(index as u32))
+                        == self.checksums.get_checksum(SlotIndex(index as u32))
                 {
                     rows.mark_rows_dirty(index..index + 1);
                 }

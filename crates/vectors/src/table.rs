@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU32, fence};
 use vecgraft_disk::AlignedBuffer;
 use vecgraft_distance::ExactQuery;
 use vecgraft_memory::load_shared_bytes;
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 
 #[expect(
     clippy::large_enum_variant,
@@ -133,26 +133,31 @@ impl VectorTable {
 
     /// Returns what writing `vector` to `slot` would add to the digest, with wrapping. It reads no
     /// stored vector, and `slot` need not exist yet.
-    pub fn compute_digest_delta(&self, slot: NodeId, vector: &[u8]) -> u64 {
+    pub fn compute_digest_delta(&self, slot: SlotIndex, vector: &[u8]) -> u64 {
         self.checksums
             .compute_digest_delta(slot, self.checksums.compute_checksum(vector))
     }
 
     /// Like [`Self::compute_digest_delta`] for a slot that will hold `old_vector`.
-    pub fn compute_replacement_delta(&self, slot: NodeId, old_vector: &[u8], vector: &[u8]) -> u64 {
+    pub fn compute_replacement_delta(
+        &self,
+        slot: SlotIndex,
+        old_vector: &[u8],
+        vector: &[u8],
+    ) -> u64 {
         let [old_checksum, checksum] =
             [old_vector, vector].map(|own| self.checksums.compute_checksum(own));
         (self.checksums).compute_replacement_delta(slot, old_checksum, checksum)
     }
 
     /// Like [`Self::compute_digest_delta`] for a vector of zeros.
-    pub fn compute_clearing_delta(&self, slot: NodeId) -> u64 {
+    pub fn compute_clearing_delta(&self, slot: SlotIndex) -> u64 {
         self.checksums.compute_digest_delta(slot, 0)
     }
 
     /// Overwrites `slot`, growing the table if needed. Different slots may be written concurrently.
     /// Panics if `vector` has the wrong length.
-    pub fn write_vector(&self, slot: NodeId, vector: &[u8]) -> Result<(), VectorError> {
+    pub fn write_vector(&self, slot: SlotIndex, vector: &[u8]) -> Result<(), VectorError> {
         self.reserve_slots(slot.0 + 1);
         if !self.is_storing() {
             self.mark_used(slot);
@@ -183,7 +188,7 @@ impl VectorTable {
     #[inline]
     pub fn visit_vectors(
         &self,
-        slots: &[NodeId],
+        slots: &[SlotIndex],
         buffer: &mut AlignedBuffer,
         mut visit: impl FnMut(usize, &[u8]),
     ) -> Result<(), VectorError> {
@@ -204,7 +209,7 @@ impl VectorTable {
     pub fn measure_vectors(
         &self,
         query: &ExactQuery,
-        slots: &[NodeId],
+        slots: &[SlotIndex],
         buffer: &mut AlignedBuffer,
         mut visit: impl FnMut(usize, f32),
     ) -> Result<(), VectorError> {
@@ -220,14 +225,14 @@ impl VectorTable {
 
     /// Starts loading a vector in memory mode. It does nothing in disk mode.
     #[inline]
-    pub fn prefetch_vector(&self, slot: NodeId) {
+    pub fn prefetch_vector(&self, slot: SlotIndex) {
         if let (Rows::Memory(rows), true) = (&self.rows, self.is_storing()) {
             rows.prefetch_row(slot.to_index());
         }
     }
 
     /// Starts reading the ascending `slots` into the page cache. It does nothing in memory mode.
-    pub fn prefetch_from_disk(&self, slots: impl Iterator<Item = NodeId>) {
+    pub fn prefetch_from_disk(&self, slots: impl Iterator<Item = SlotIndex>) {
         if let Rows::Disk(rows) = &self.rows
             && let Some(file) = rows.buffer.file.get_file()
         {
@@ -239,7 +244,7 @@ impl VectorTable {
     /// Copies one vector to `buffer`.
     pub fn read_vector<'a>(
         &self,
-        slot: NodeId,
+        slot: SlotIndex,
         buffer: &'a mut AlignedBuffer,
     ) -> Result<&'a [u8], VectorError> {
         let vector = buffer.get_bytes_mut(self.layout.vector_bytes);
@@ -250,7 +255,7 @@ impl VectorTable {
     /// Like [`Self::read_vector`], for a caller that checks [`Self::get_damage`] afterwards. A failed
     /// read returns zeros.
     #[inline]
-    pub fn read_vector_or_zeros<'a>(&self, slot: NodeId, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    pub fn read_vector_or_zeros<'a>(&self, slot: SlotIndex, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         buffer.resize(self.layout.vector_bytes, 0);
         if self.copy_vector(slot, buffer).is_err() {
             buffer.fill(0);
@@ -259,7 +264,7 @@ impl VectorTable {
     }
 
     #[inline]
-    pub fn copy_vector(&self, slot: NodeId, vector: &mut [u8]) -> Result<(), VectorError> {
+    pub fn copy_vector(&self, slot: SlotIndex, vector: &mut [u8]) -> Result<(), VectorError> {
         self.check_presence(&[slot])?;
         match &self.rows {
             Rows::Memory(rows) => load_shared_bytes(rows.get_row(slot.to_index()), vector),

@@ -10,7 +10,7 @@ use crate::vector_file::FileLayout;
 use crate::{VectorError, WriteBarrier};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// A writer waits while all tables together have buffered this many bytes, and its own table has any.
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
@@ -158,7 +158,7 @@ impl WriteBuffer {
         self.write_barrier.wait_for_log()?;
         let remove_run = |run: &[SlotWrite]| {
             for (slot_index, vector) in run {
-                let mut slot = self.vectors.lock_slot(NodeId(*slot_index));
+                let mut slot = self.vectors.lock_slot(SlotIndex(*slot_index));
                 slot.remove_vector(vector);
             }
             // A writer that misses this notification gets a later one, from the flusher at the latest.

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::Duration;
 use tempfile::TempDir;
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_vectors::{AlignedBuffer, StorageConfig, VectorError, VectorTable, WriteBarrier};
 
 const SLOT_COUNT: u32 = 4096;
@@ -34,12 +34,12 @@ fn run_in_both_modes(test: impl Fn(&VectorTable, &VectorTable)) {
         for vector_bytes in [300, 3072] {
             let source = VectorTable::new(&StorageConfig::Memory, TableId(1), vector_bytes);
             for slot in 0..SLOT_COUNT {
-                (source.write_vector(NodeId(slot), &create_vector(slot, vector_bytes))).unwrap();
+                (source.write_vector(SlotIndex(slot), &create_vector(slot, vector_bytes))).unwrap();
             }
             source.release_slots(1024..2048).unwrap();
             let table = VectorTable::new(&config, TableId(1), vector_bytes);
-            let checksums = (0..SLOT_COUNT).map(|slot| source.get_fingerprint(NodeId(slot)));
-            table.import_fingerprints(NodeId(0), &Vec::from_iter(checksums));
+            let checksums = (0..SLOT_COUNT).map(|slot| source.get_fingerprint(SlotIndex(slot)));
+            table.import_fingerprints(SlotIndex(0), &Vec::from_iter(checksums));
             test(&source, &table);
             assert!(table.get_damage().is_none());
         }
@@ -54,13 +54,13 @@ fn fail_every_read_of_an_absent_slot() {
             &mut AlignedBuffer::default(),
             create_vector(0, table.get_vector_bytes()),
         );
-        table.install_vector(NodeId(0), &vector).unwrap();
-        table.install_vector(NodeId(1), &vector).unwrap();
+        table.install_vector(SlotIndex(0), &vector).unwrap();
+        table.install_vector(SlotIndex(1), &vector).unwrap();
         assert_eq!(table.count_absent_slots(), SLOT_COUNT - 1);
-        assert_eq!(table.read_vector(NodeId(0), buffer).unwrap(), vector);
+        assert_eq!(table.read_vector(SlotIndex(0), buffer).unwrap(), vector);
         for result in [
-            table.read_vector(NodeId(1), buffer).map(drop),
-            table.visit_vectors(&[NodeId(0), NodeId(1)], buffer, |_, _| panic!()),
+            table.read_vector(SlotIndex(1), buffer).map(drop),
+            table.visit_vectors(&[SlotIndex(0), SlotIndex(1)], buffer, |_, _| panic!()),
             table.export_chunk(0..100, buffer).map(drop),
             table.append_chunk(0..100, buffer, &mut Vec::new()),
         ] {
@@ -76,17 +76,21 @@ fn install_only_the_vectors_that_match_an_absent_slot() {
         let old_vectors = export_vectors(source);
         let new_vector = create_vector(u32::MAX, vector_bytes);
         for table in [source, table] {
-            table.write_vector(NodeId(7), &new_vector).unwrap();
+            table.write_vector(SlotIndex(7), &new_vector).unwrap();
             table.release_slots(2048..3072).unwrap();
         }
         let mut vectors = old_vectors.clone();
         vectors[9 * vector_bytes] ^= 1;
-        table.install_vectors(NodeId(0), &vectors, buffer).unwrap();
+        table
+            .install_vectors(SlotIndex(0), &vectors, buffer)
+            .unwrap();
         assert_eq!(table.count_absent_slots(), 1);
-        assert_eq!(table.find_absent_slot(0..SLOT_COUNT), Some(NodeId(9)));
+        assert_eq!(table.find_absent_slot(0..SLOT_COUNT), Some(SlotIndex(9)));
         vectors = old_vectors;
         vectors[10 * vector_bytes] ^= 1;
-        table.install_vectors(NodeId(0), &vectors, buffer).unwrap();
+        table
+            .install_vectors(SlotIndex(0), &vectors, buffer)
+            .unwrap();
         assert!(export_vectors(table) == export_vectors(source));
         assert_eq!(table.get_digest(), source.get_digest());
         assert_eq!(table.get_released_slot_count(), 2048);
@@ -104,13 +108,15 @@ fn keep_the_newer_vector_when_writes_race_with_installs() {
                 scope.spawn(move || {
                     let buffer = &mut AlignedBuffer::default();
                     for (chunk, slot) in chunks.zip((0..).step_by(chunk_slot_count)) {
-                        table.install_vectors(NodeId(slot), chunk, buffer).unwrap();
+                        table
+                            .install_vectors(SlotIndex(slot), chunk, buffer)
+                            .unwrap();
                     }
                 });
             }
             let (mut rng, buffer) = (SmallRng::seed_from_u64(1), &mut AlignedBuffer::default());
             for write_index in 0..3000 {
-                let slot = NodeId(rng.random_range(0..SLOT_COUNT));
+                let slot = SlotIndex(rng.random_range(0..SLOT_COUNT));
                 if let Ok(vector) = table.read_vector(slot, buffer) {
                     assert_eq!(
                         table.compute_fingerprint(vector),
@@ -132,24 +138,25 @@ fn keep_only_checksums_once_a_remote_table_stops_storing() {
     let tables = [StorageConfig::Memory, StorageConfig::Remote]
         .map(|config| VectorTable::new(&config, TableId(1), 512));
     for table in &tables {
-        let write_vector = |slot, seed| table.write_vector(NodeId(slot), &create_vector(seed, 512));
+        let write_vector =
+            |slot, seed| table.write_vector(SlotIndex(slot), &create_vector(seed, 512));
         (0..32).for_each(|slot| write_vector(slot, slot).unwrap());
         table.stop_storing();
         write_vector(1, 100).unwrap();
         write_vector(100_000, 101).unwrap();
         table.release_slots(8..16).unwrap();
         table
-            .install_vector(NodeId(1), &create_vector(100, 512))
+            .install_vector(SlotIndex(1), &create_vector(100, 512))
             .unwrap();
     }
     let ([memory, remote], buffer) = (tables, &mut AlignedBuffer::default());
     assert_eq!(remote.get_digest(), memory.get_digest());
     assert_eq!(memory.count_absent_slots(), 0);
     assert_eq!(
-        remote.read_vector(NodeId(0), buffer).unwrap(),
+        remote.read_vector(SlotIndex(0), buffer).unwrap(),
         create_vector(0, 512)
     );
-    for slot in [1, 8, 99_999, 100_000].map(NodeId) {
+    for slot in [1, 8, 99_999, 100_000].map(SlotIndex) {
         remote.prefetch_vector(slot);
         assert!(matches!(
             remote.read_vector(slot, buffer),
@@ -181,14 +188,14 @@ fn install_a_chunk_during_a_flush_of_other_slots() {
     let table = VectorTable::new(&config, TableId(1), VECTOR_BYTES);
     let vector = create_vector(1, VECTOR_BYTES);
     let fingerprints = vec![table.compute_fingerprint(&vector); SLOT_COUNT as usize];
-    table.import_fingerprints(NodeId(0), &fingerprints);
-    (table.write_vector(NodeId(SLOT_COUNT - 1), &create_vector(2, VECTOR_BYTES))).unwrap();
+    table.import_fingerprints(SlotIndex(0), &fingerprints);
+    (table.write_vector(SlotIndex(SLOT_COUNT - 1), &create_vector(2, VECTOR_BYTES))).unwrap();
     flush_starts.recv().unwrap();
     let (result_sender, results) = mpsc::channel();
     thread::scope(|scope| {
         scope.spawn(|| {
             let buffer = &mut AlignedBuffer::default();
-            result_sender.send(table.install_vectors(NodeId(0), &vector.repeat(8), buffer))
+            result_sender.send(table.install_vectors(SlotIndex(0), &vector.repeat(8), buffer))
         });
         let result = results.recv_timeout(Duration::from_secs(1));
         drop(log_guard);

@@ -1,11 +1,11 @@
 //! Vectors that differ although their CRCs are equal.
 
 use tempfile::TempDir;
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_vectors::{AlignedBuffer, StorageConfig, VectorTable, WriteBarrier};
 
 const VECTOR_BYTES: usize = 256;
-const SLOT: NodeId = NodeId(0);
+const SLOT: SlotIndex = SlotIndex(0);
 
 /// The two differ by the product of the polynomials of CRC-32C and CRC-32, so both CRCs are equal.
 fn create_colliding_vectors() -> [Vec<u8>; 2] {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::{io, thread};
 use tempfile::TempDir;
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_vectors::{
     AlignedBuffer, SaveControl, StorageConfig, VectorError, VectorTable, WriteBarrier,
 };
@@ -45,7 +45,7 @@ fn create_filled_table(
     let table = VectorTable::new(config, TABLE_ID, vector_bytes);
     for slot in 0..slot_count {
         table
-            .write_vector(NodeId(slot), &create_vector(slot.into(), vector_bytes))
+            .write_vector(SlotIndex(slot), &create_vector(slot.into(), vector_bytes))
             .unwrap();
     }
     table
@@ -123,7 +123,7 @@ fn read_the_last_write_and_predict_the_digest() {
         table.reserve_slots(300);
         for seed in 0..600 {
             let (slot, vector) = (
-                NodeId(rng.random_range(0..300)),
+                SlotIndex(rng.random_range(0..300)),
                 create_vector(seed, vector_bytes),
             );
             let expected_digest = table
@@ -133,7 +133,7 @@ fn read_the_last_write_and_predict_the_digest() {
             assert_eq!(table.get_digest(), expected_digest);
             expected_vectors[slot.to_index()] = vector;
         }
-        let slots: Vec<_> = (0..300).rev().map(NodeId).collect();
+        let slots: Vec<_> = (0..300).rev().map(SlotIndex).collect();
         let mut vectors = Vec::new();
         table
             .visit_vectors(&slots, &mut AlignedBuffer::default(), |_, vector| {
@@ -166,8 +166,8 @@ fn give_an_imported_copy_the_same_digest_and_a_permutation_another() {
         }
         assert!(visited_bytes == bytes && export_all(&table) == bytes);
         assert_eq!(table.get_digest(), source.get_digest());
-        table.write_vector(NodeId(0), &bytes[100..200]).unwrap();
-        table.write_vector(NodeId(1), &bytes[..100]).unwrap();
+        table.write_vector(SlotIndex(0), &bytes[100..200]).unwrap();
+        table.write_vector(SlotIndex(1), &bytes[..100]).unwrap();
         assert_ne!(table.get_digest(), source.get_digest());
     }
 }
@@ -182,8 +182,8 @@ fn restore_a_saved_file_or_a_copy_in_either_mode() {
             .join(format!("{}.saved", source.get_file_id()));
         let copy_path = saved_path.with_extension("copy");
         save_table(&source, &saved_path);
-        source.write_vector(NodeId(65_535), &[1; 22]).unwrap();
-        source.write_vector(NodeId(70_000), &[2; 22]).unwrap();
+        source.write_vector(SlotIndex(65_535), &[1; 22]).unwrap();
+        source.write_vector(SlotIndex(70_000), &[2; 22]).unwrap();
         save_table(&source, &saved_path);
         source
             .write_copy(&copy_path, 70_001, &mut RecordingControl::default())
@@ -207,7 +207,7 @@ fn save_only_dirty_blocks_and_only_after_the_log_is_durable() {
     assert_eq!(save_table(&table, &path), 0);
     let saved_bytes = fs_err::read(&path).unwrap();
     for slot in [8, 9, 500] {
-        table.write_vector(NodeId(slot), &[1; 512]).unwrap();
+        table.write_vector(SlotIndex(slot), &[1; 512]).unwrap();
     }
     let mut control = RecordingControl {
         is_log_failed: true,
@@ -265,12 +265,12 @@ fn never_return_a_vector_that_was_damaged_on_disk() {
         .unwrap();
     let mut buffer = AlignedBuffer::default();
     assert_eq!(
-        table.read_vector(NodeId(6), &mut buffer).unwrap(),
+        table.read_vector(SlotIndex(6), &mut buffer).unwrap(),
         create_vector(6, 512)
     );
     assert!(table.get_damage().is_none());
     assert!(matches!(
-        table.read_vector(NodeId(7), &mut buffer),
+        table.read_vector(SlotIndex(7), &mut buffer),
         Err(VectorError::DamagedSlot { slot: 7, .. })
     ));
     assert!(table.export_chunk(0..100, &mut buffer).is_err());
@@ -296,7 +296,7 @@ fn buffer_a_bounded_amount_of_disk_writes_while_the_log_is_not_durable() {
     is_log_failed.store(true, Ordering::SeqCst);
     let accepted_count = (0..10_000)
         .take_while(|slot| {
-            table.write_vector(NodeId(*slot), &[1; 16_384]).unwrap();
+            table.write_vector(SlotIndex(*slot), &[1; 16_384]).unwrap();
             (table.get_write_failure()).is_none_or(|failure| !failure.is_buffer_full)
         })
         .count();
@@ -306,7 +306,7 @@ fn buffer_a_bounded_amount_of_disk_writes_while_the_log_is_not_durable() {
     );
     assert_eq!(
         table
-            .read_vector(NodeId(2), &mut AlignedBuffer::default())
+            .read_vector(SlotIndex(2), &mut AlignedBuffer::default())
             .unwrap(),
         [1; 16_384]
     );
@@ -346,7 +346,7 @@ fn return_the_space_of_released_slots_also_after_a_restore() {
             table.release_slots(256..1792).unwrap();
             expected_bytes[256 * vector_bytes..1792 * vector_bytes].fill(0);
             table
-                .write_vector(NodeId(300), &vec![7; vector_bytes])
+                .write_vector(SlotIndex(300), &vec![7; vector_bytes])
                 .unwrap();
             expected_bytes[300 * vector_bytes..301 * vector_bytes].fill(7);
             save_table(&table, &path);
@@ -383,7 +383,7 @@ fn never_report_a_concurrent_overwrite_as_damage() {
     thread::scope(|scope| {
         scope.spawn(|| {
             let (slots, mut buffer) = (
-                Vec::from_iter((0..16).map(NodeId)),
+                Vec::from_iter((0..16).map(SlotIndex)),
                 AlignedBuffer::default(),
             );
             while is_writing.load(Ordering::SeqCst) {
@@ -398,7 +398,7 @@ fn never_report_a_concurrent_overwrite_as_damage() {
             }
         });
         for round in 0..=255 {
-            (0..16).for_each(|slot| table.write_vector(NodeId(slot), &[round; 3072]).unwrap());
+            (0..16).for_each(|slot| table.write_vector(SlotIndex(slot), &[round; 3072]).unwrap());
             save_table(&table, &path);
         }
         is_writing.store(false, Ordering::SeqCst);
@@ -428,13 +428,13 @@ fn keep_the_neighbors_of_overwritten_slots_readable_and_intact() {
         thread::scope(|scope| {
             let writer = scope.spawn(|| {
                 for slot in (0..slot_count).filter(is_overwritten) {
-                    (table.write_vector(NodeId(slot), &create_new_vector(slot))).unwrap();
+                    (table.write_vector(SlotIndex(slot), &create_new_vector(slot))).unwrap();
                 }
                 save_table(&table, &path);
             });
             // These reads cache pages that the direct writes must invalidate.
             for slot in (0..slot_count).step_by(3).cycle() {
-                let vector = table.read_vector(NodeId(slot), &mut buffer).unwrap();
+                let vector = table.read_vector(SlotIndex(slot), &mut buffer).unwrap();
                 assert!(vector == create_vector(slot.into(), vector_bytes));
                 if writer.is_finished() {
                     break;
@@ -476,13 +476,16 @@ fn skip_the_disk_write_only_if_the_slot_holds_the_same_imported_bytes() {
     let mut import = table.begin_import(0..1, &mut buffer);
     import.get_bytes_mut().copy_from_slice(&imported_vector);
     import.finish(|_, _| {}).unwrap();
-    assert_eq!(table.compute_digest_delta(NodeId(0), &colliding_vector), 0);
+    assert_eq!(
+        table.compute_digest_delta(SlotIndex(0), &colliding_vector),
+        0
+    );
     for (vector, expected_flush_count) in [
         (&imported_vector, 0),
         (&colliding_vector, 1),
         (&imported_vector, 2),
     ] {
-        table.write_vector(NodeId(0), vector).unwrap();
+        table.write_vector(SlotIndex(0), vector).unwrap();
         save_table(&table, &path);
         assert_eq!(&fs_err::read(&path).unwrap()[HEADER_BYTES..][..512], vector);
         assert_eq!(flush_count.load(Ordering::SeqCst), expected_flush_count);
@@ -499,7 +502,7 @@ fn bound_the_buffers_of_all_tables_together() {
         .take_while(|number| {
             let (table, slot) = (&tables[*number as usize % 4], number / 4);
             table.reserve_slots(slot + 1);
-            table.write_vector(NodeId(slot), &[1; 16_384]).unwrap();
+            table.write_vector(SlotIndex(slot), &[1; 16_384]).unwrap();
             (table.get_write_failure()).is_none_or(|failure| !failure.is_buffer_full)
         })
         .count();

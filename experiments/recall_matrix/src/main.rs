@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use std::path::Path;
 use vecgraft_distance::ExactQuery;
 use vecgraft_graph::{Graph, SearchMethod, SearchQuery, SearchScratch, SearchWork, VectorSource};
-use vecgraft_model::{ElementType, Metric, NodeId, VectorAlgorithm, VectorFormat, VectorOptions};
+use vecgraft_model::{ElementType, Metric, SlotIndex, VectorAlgorithm, VectorFormat, VectorOptions};
 
 const BATCH_SIZE: usize = 500;
 const QUERY_COUNT: usize = 100;
@@ -24,7 +24,7 @@ struct Dataset {
 }
 
 impl VectorSource for Dataset {
-    fn read_vector<'a>(&'a self, node: NodeId, _: &'a mut Vec<u8>) -> &'a [u8] {
+    fn read_vector<'a>(&'a self, node: SlotIndex, _: &'a mut Vec<u8>) -> &'a [u8] {
         self.get_row(node.to_index())
     }
 }
@@ -63,7 +63,7 @@ impl Dataset {
 
     fn build_graph(&self) -> Graph {
         let graph = Graph::new(&self.options);
-        let nodes = Vec::from_iter((0..self.vector_count as u32).map(NodeId));
+        let nodes = Vec::from_iter((0..self.vector_count as u32).map(SlotIndex));
         let (first_nodes, later_nodes) = nodes.split_at(self.vector_count - self.deleted_count);
         for inserts in first_nodes.chunks(BATCH_SIZE) {
             graph.update_nodes(inserts, &[], self).unwrap();
@@ -115,13 +115,13 @@ impl Dataset {
             vector,
             result_count: RESULT_COUNT,
             effort: 64,
-            slack: 0.26,
+            distance_margin: 0.26,
             ..SearchQuery::default()
         };
         MATCH_PERCENTS.map(|percent| {
             let mut is_match =
-                |node: NodeId| (node.0.wrapping_mul(0x9e37_79b1) >> 8) % 100 < percent;
-            let live_nodes = (self.deleted_count as u32..self.vector_count as u32).map(NodeId);
+                |node: SlotIndex| (node.0.wrapping_mul(0x9e37_79b1) >> 8) % 100 < percent;
+            let live_nodes = (self.deleted_count as u32..self.vector_count as u32).map(SlotIndex);
             let matches = Vec::from_iter(live_nodes.filter(|&node| is_match(node)));
             let mut distances =
                 Vec::from_iter(matches.iter().map(|node| all_distances[node.to_index()]));

@@ -177,7 +177,7 @@ impl Applier {
         let context = &self.context;
         let (own_status, nodes) = (context.get_status(), context.list_nodes());
         let must_drop_store = match context.get_role() {
-            Role::Observer if !context.config.seed_addresses.is_empty() => {
+            Role::ReadReplica if !context.config.seed_addresses.is_empty() => {
                 match nodes.iter().find(|node| node.role == NodeRole::Primary) {
                     Some(primary) => !is_bounded_by_primary(&own_status, primary),
                     // Without a primary, only a redo or pending entries add data.

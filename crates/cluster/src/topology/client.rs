@@ -275,14 +275,15 @@ async fn poll_primary(
             topology.directory.lock().voters.clone_from(&link.voters);
             record_list(context, list, Instant::now());
         }
-        let (poll_interval, list_interval) =
-            match context.get_role() == Role::Observer && link.node_count > MAX_SMALL_NODE_COUNT {
-                true => (
-                    get_replica_poll_interval(link.node_count),
-                    MAX_STREAMED_LIST_AGE,
-                ),
-                false => (POLL_INTERVAL, NODE_LIST_INTERVAL),
-            };
+        let (poll_interval, list_interval) = match context.get_role() == Role::ReadReplica
+            && link.node_count > MAX_SMALL_NODE_COUNT
+        {
+            true => (
+                get_replica_poll_interval(link.node_count),
+                MAX_STREAMED_LIST_AGE,
+            ),
+            false => (POLL_INTERVAL, NODE_LIST_INTERVAL),
+        };
         topology.lag.lock().poll_interval = poll_interval;
         topology
             .primary
@@ -354,7 +355,7 @@ impl PrimaryLink {
     /// Tells `primary` that it has lost writes. The next probe repeats a claim that fails.
     async fn send_claim(&mut self, context: &Context, primary: &PrimaryView) {
         let status = context.get_consensus_status();
-        if status.role == Role::Observer && !status.is_fenced {
+        if status.role == Role::ReadReplica && !status.is_fenced {
             let claim = Some(Claim {
                 address: context.config.address.clone(),
                 nonce: primary.lineage.get_latest_nonce(),

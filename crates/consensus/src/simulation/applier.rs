@@ -160,7 +160,7 @@ impl Process {
         loop {
             sleep(draw_duration(100..2000)).await;
             let lifecycle = self.get_lifecycle();
-            if !lifecycle.needs_checkpoint(self.get_role() == Role::Observer, || true) {
+            if !lifecycle.needs_checkpoint(self.get_role() == Role::ReadReplica, || true) {
                 continue;
             }
             let store = lifecycle.store.as_ref().unwrap().lock().clone();

@@ -325,7 +325,7 @@ fn demote_the_first_primary_after_a_second_forced_failover() {
         // Until it is reached, each would acknowledge writes in its abandoned history.
         for node in [0, 1] {
             world.start_node(node);
-            let is_demoted = || world.get_role(node) == Some(crate::Role::Observer);
+            let is_demoted = || world.get_role(node) == Some(crate::Role::ReadReplica);
             world
                 .wait_until("the old primary follows", is_demoted)
                 .await;

@@ -75,7 +75,7 @@ async fn return_removed_voters_on_old_disks(world: Arc<World>, _: usize) {
     for node in founders {
         assert_eq!(
             world.get_role(node),
-            Some(Role::Observer),
+            Some(Role::ReadReplica),
             "safety: removed node {node} is a voter"
         );
     }

@@ -137,7 +137,7 @@ async fn force_a_replica_before_its_first_checkpoint(world: Arc<World>, _: usize
     );
     // The old primary would acknowledge writes until it learns of the new history.
     world.heal_network();
-    let is_demoted = || world.get_role(0) == Some(crate::Role::Observer);
+    let is_demoted = || world.get_role(0) == Some(crate::Role::ReadReplica);
     world.wait_until("node0 follows", is_demoted).await;
     world.faults.lock().is_writing = true;
 }
@@ -276,7 +276,7 @@ fn never_start_to_serve_an_abandoned_history_while_the_forced_primary_redoes_its
             .lock()
             .is_applier_stopped = false;
         world.start_node(0);
-        let is_demoted = || world.get_role(0) == Some(crate::Role::Observer);
+        let is_demoted = || world.get_role(0) == Some(crate::Role::ReadReplica);
         world.wait_until("node0 follows", is_demoted).await;
         // The checker must not expect the abandoned writes.
         world.checker.lock().acknowledged.clear();

@@ -379,7 +379,7 @@ async fn empty_blocking_clones(world: Arc<World>) {
 
 fn is_read_replica(world: &World, node: usize) -> bool {
     let voters = world.checker.lock().list_voters();
-    world.get_role(node) == Some(Role::Observer) && !voters.contains(&world.addresses[node])
+    world.get_role(node) == Some(Role::ReadReplica) && !voters.contains(&world.addresses[node])
 }
 
 /// True if the latest membership of `leader` has `voter_count` voters and is not changing.

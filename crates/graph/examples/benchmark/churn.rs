@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::path::PathBuf;
 use vecgraft_graph::Graph;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Half of the writes go to one key in this many.
 const HOT_KEY_DIVISOR: usize = 100;
@@ -52,7 +52,7 @@ pub fn run_churn(
     search_options: &SearchOptions,
 ) -> Result<()> {
     let source = MatrixFile::open(options.replacements.as_ref().unwrap_or(&setup.base_path))?;
-    let mut nodes: Vec<NodeId> = (0..setup.row_count as u32).map(NodeId).collect();
+    let mut nodes: Vec<SlotIndex> = (0..setup.row_count as u32).map(SlotIndex).collect();
     let mut rng = SmallRng::seed_from_u64(1);
     let (mut write_count, total_count) = (0, (options.turnovers * nodes.len() as f64) as usize);
     let get_angle =
@@ -73,11 +73,11 @@ pub fn run_churn(
             let mut rows = source.read_rows::<f32>(first_row, keys.len())?;
             rows.iter_mut()
                 .for_each(|row| rotate_vector(row, get_angle(write_count)));
-            let inserts: Vec<(NodeId, &[u8])> = graph
+            let inserts: Vec<(SlotIndex, &[u8])> = graph
                 .list_free_slots()
                 .zip(rows.iter().map(|row| bytemuck::cast_slice(row)))
                 .collect();
-            let deletes: Vec<NodeId> = keys
+            let deletes: Vec<SlotIndex> = keys
                 .iter()
                 .zip(&inserts)
                 .map(|(&key, insert)| std::mem::replace(&mut nodes[key], insert.0))

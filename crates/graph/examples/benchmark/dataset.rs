@@ -9,7 +9,7 @@ use std::path::Path;
 use vecgraft_distance::ExactQuery;
 use vecgraft_graph::VectorSource;
 use vecgraft_memory::{CONTIGUOUS_ROW_COUNT, RowTable};
-use vecgraft_model::{NodeId, VectorOptions};
+use vecgraft_model::{SlotIndex, VectorOptions};
 
 const HEADER_BYTES: usize = 8;
 
@@ -79,7 +79,7 @@ impl Vectors {
         Ok(Self(table))
     }
 
-    pub fn get_vector(&self, node: NodeId) -> &[u8] {
+    pub fn get_vector(&self, node: SlotIndex) -> &[u8] {
         // SAFETY: The row is mapped, and writes need `&mut self`.
         unsafe {
             std::slice::from_raw_parts(
@@ -89,7 +89,7 @@ impl Vectors {
         }
     }
 
-    pub fn write_vector(&mut self, node: NodeId, vector: &[u8]) {
+    pub fn write_vector(&mut self, node: SlotIndex, vector: &[u8]) {
         self.0.reserve_rows(node.to_index() + 1);
         // SAFETY: The row is mapped, and `&mut self` excludes other references to it.
         unsafe {
@@ -104,7 +104,7 @@ impl Vectors {
     pub fn compute_truth(
         &self,
         options: &VectorOptions,
-        nodes: &[NodeId],
+        nodes: &[SlotIndex],
         queries: &[Vec<f32>],
         result_count: usize,
     ) -> Vec<Vec<u32>> {
@@ -135,11 +135,11 @@ impl Vectors {
 }
 
 impl VectorSource for Vectors {
-    fn read_vector<'a>(&'a self, node: NodeId, _buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    fn read_vector<'a>(&'a self, node: SlotIndex, _buffer: &'a mut Vec<u8>) -> &'a [u8] {
         self.get_vector(node)
     }
 
-    fn prefetch_vector(&self, node: NodeId) {
+    fn prefetch_vector(&self, node: SlotIndex) {
         self.0.prefetch_row(node.to_index());
     }
 }

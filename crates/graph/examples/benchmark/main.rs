@@ -16,7 +16,9 @@ use rayon::prelude::*;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 use vecgraft_graph::{Graph, SearchQuery, SearchScratch};
-use vecgraft_model::{ElementType, Metric, NodeId, VectorAlgorithm, VectorFormat, VectorOptions};
+use vecgraft_model::{
+    ElementType, Metric, SlotIndex, VectorAlgorithm, VectorFormat, VectorOptions,
+};
 
 const MAX_QUERY_COUNT: usize = 5000;
 const MAX_SAMPLED_NODE_COUNT: usize = 30_000;
@@ -95,7 +97,7 @@ fn run_benchmark(arguments: &Arguments) -> Result<()> {
         vectors: Vectors::load(&base, row_count)?,
         queries: query_file.read_rows(0, query_file.row_count.min(MAX_QUERY_COUNT))?,
     };
-    let nodes: Vec<NodeId> = (0..row_count as u32).map(NodeId).collect();
+    let nodes: Vec<SlotIndex> = (0..row_count as u32).map(SlotIndex).collect();
     let graph = match &arguments.cache {
         Some(path) if path.exists() => load_graph(&setup, path)?,
         cache_path => {
@@ -144,10 +146,10 @@ fn run_benchmark(arguments: &Arguments) -> Result<()> {
 }
 
 /// Prints the share of a sample of `nodes` that the narrowest search for their vectors misses.
-fn report_missed_vectors(graph: &Graph, vectors: &Vectors, nodes: &[NodeId]) {
+fn report_missed_vectors(graph: &Graph, vectors: &Vectors, nodes: &[SlotIndex]) {
     let sample = (nodes.par_iter()).step_by(nodes.len().div_ceil(MAX_SAMPLED_NODE_COUNT));
     let sample_count = sample.len();
-    let is_missed = |scratch: &mut SearchScratch, &node: &NodeId| {
+    let is_missed = |scratch: &mut SearchScratch, &node: &SlotIndex| {
         let vector = vectors.get_vector(node);
         let query = SearchQuery {
             vector,
@@ -162,7 +164,7 @@ fn report_missed_vectors(graph: &Graph, vectors: &Vectors, nodes: &[NodeId]) {
     println!("own vectors: missed {missed_count} of {sample_count}");
 }
 
-fn insert_nodes(setup: &mut Setup, nodes: &[NodeId], batch_size: usize) -> Result<Graph> {
+fn insert_nodes(setup: &mut Setup, nodes: &[SlotIndex], batch_size: usize) -> Result<Graph> {
     let (graph, mut costs) = (Graph::new(&setup.options), writing::WriteCosts::default());
     for batch_nodes in nodes.chunks(batch_size) {
         let vectors: Vec<Vec<u8>> = batch_nodes

@@ -14,12 +14,12 @@ pub struct SearchOptions {
     /// Recalls at which to measure the speed.
     #[arg(long, value_delimiter = ',', default_value = "0.95")]
     recalls: Vec<f64>,
-    /// Reach each recall by raising the slack at this effort, and not by raising the effort.
+    /// Reach each recall by raising the distance margin at this effort, and not by raising the effort.
     #[arg(long)]
-    slack_effort: Option<u32>,
-    /// Measure these slacks, in thousandths, instead of searching for the recalls.
-    #[arg(long, value_delimiter = ',', requires = "slack_effort")]
-    slacks: Vec<u32>,
+    distance_margin_effort: Option<u32>,
+    /// Measure these distance_margins, in thousandths, instead of searching for the recalls.
+    #[arg(long, value_delimiter = ',', requires = "distance_margin_effort")]
+    distance_margins: Vec<u32>,
     /// Timed runs for each recall.
     #[arg(long, default_value_t = 3)]
     repeats: usize,
@@ -49,9 +49,9 @@ impl Workload<'_> {
         const MAX_SETTING: u32 = 4096;
         let create_query = |setting: u32| SearchQuery {
             result_count: options.result_count,
-            effort: options.slack_effort.unwrap_or(setting),
-            slack: options
-                .slack_effort
+            effort: options.distance_margin_effort.unwrap_or(setting),
+            distance_margin: options
+                .distance_margin_effort
                 .map_or(0.0, |_| setting as f32 / 1000.0),
             ..SearchQuery::default()
         };
@@ -69,9 +69,9 @@ impl Workload<'_> {
             let index = settings.partition_point(|&setting| !is_reached(setting));
             settings[index.min(settings.len() - 1)]
         };
-        let settings = match options.slacks.is_empty() {
+        let settings = match options.distance_margins.is_empty() {
             true => options.recalls.iter().map(find_setting).collect(),
-            false => options.slacks.clone(),
+            false => options.distance_margins.clone(),
         };
         for query in settings.into_iter().map(create_query) {
             let Measurement {
@@ -93,8 +93,8 @@ impl Workload<'_> {
             rates.sort_unstable();
             let percentiles = self.measure_percentiles(query, options.repeats);
             println!(
-                "{label}: effort {} slack {} recall {recall:.4} distances {distance_count:.0} expansions {expansion_count:.0} vectors {vector_count:.1} exact {exact_fraction:.4} cpu_us {cpu_us:.1} p50/p99/p99.9/max_us {percentiles:?} searches/s {rates:?}",
-                query.effort, query.slack
+                "{label}: effort {} distance_margin {} recall {recall:.4} distances {distance_count:.0} expansions {expansion_count:.0} vectors {vector_count:.1} exact {exact_fraction:.4} cpu_us {cpu_us:.1} p50/p99/p99.9/max_us {percentiles:?} searches/s {rates:?}",
+                query.effort, query.distance_margin
             );
         }
     }

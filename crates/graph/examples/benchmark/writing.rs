@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 use std::time::{Duration, Instant};
 use vecgraft_graph::{Graph, PlanRequest};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 pub fn get_cpu_seconds() -> f64 {
     let time = clock_gettime(ClockId::ProcessCPUTime);
@@ -27,8 +27,8 @@ impl WriteCosts {
         &mut self,
         graph: &Graph,
         vectors: &mut Vectors,
-        inserts: &[(NodeId, &[u8])],
-        deletes: &[NodeId],
+        inserts: &[(SlotIndex, &[u8])],
+        deletes: &[SlotIndex],
     ) -> Result<()> {
         let (start_time, start_cpu_seconds) = (Instant::now(), get_cpu_seconds());
         let Some(delta) = graph.plan(

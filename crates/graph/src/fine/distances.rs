@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Acquire;
 use std::sync::atomic::fence;
 use std::sync::{Arc, OnceLock};
 use vecgraft_distance::FineQuery;
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 /// Slots that are requested ahead of the one being measured: about 4 KB at 768 dimensions.
 const PREFETCH_DISTANCE: usize = 8;
@@ -44,7 +44,7 @@ impl FineDistances {
     pub(crate) fn measure_norms(
         graph: &Graph,
         pinned: &PinnedGraph,
-        nodes: &[NodeId],
+        nodes: &[SlotIndex],
     ) -> Option<Vec<f32>> {
         let origin = vec![0; graph.config.format.get_byte_count()];
         let distances = Self {
@@ -62,8 +62,8 @@ impl FineDistances {
 
     /// Returns the distance to each of `nodes`. It is `None` if the row is damaged, or if it has been
     /// recoded or is being written while nothing is pinned. [`Self::measure_vector`] then gives it.
-    pub fn measure_nodes(&self, nodes: &[NodeId]) -> Vec<Option<f32>> {
-        let prefetch_node = |&NodeId(node): &NodeId| {
+    pub fn measure_nodes(&self, nodes: &[SlotIndex]) -> Vec<Option<f32>> {
+        let prefetch_node = |&SlotIndex(node): &SlotIndex| {
             let (codes, _) = self.get_codes(node);
             if self.table.contains_slot(codes, node) {
                 codes.prefetch_code(node);
@@ -72,7 +72,7 @@ impl FineDistances {
         };
         nodes.iter().take(PREFETCH_DISTANCE).for_each(prefetch_node);
         let mut slot_bytes = Vec::new();
-        let measure_node = |(index, &NodeId(node))| {
+        let measure_node = |(index, &SlotIndex(node))| {
             nodes.get(index + PREFETCH_DISTANCE).map(prefetch_node);
             slot_bytes.clear();
             (self.table).append_slot(self.get_codes(node).0, node, &mut slot_bytes);
@@ -84,7 +84,7 @@ impl FineDistances {
     }
 
     /// Measures the slots again that a delta has replaced since the pinned version.
-    fn restore_distances(&self, nodes: &[NodeId], distances: &mut [Option<f32>]) {
+    fn restore_distances(&self, nodes: &[SlotIndex], distances: &mut [Option<f32>]) {
         fence(Acquire);
         let (Some(version), Some(first_node), Some(last_node)) =
             (&self.pinned_version, nodes.iter().min(), nodes.iter().max())
@@ -95,7 +95,7 @@ impl FineDistances {
             (version.list_replaced_slots())
                 .filter(|slots| slots.overlaps_nodes(first_node.0, last_node.0)),
         );
-        for (&NodeId(node), distance) in nodes.iter().zip(distances) {
+        for (&SlotIndex(node), distance) in nodes.iter().zip(distances) {
             if let Some(slot_bytes) = steps.iter().find_map(|slots| slots.find_slot(node)) {
                 *distance = self.measure_slot(node, slot_bytes);
             }
@@ -103,7 +103,7 @@ impl FineDistances {
     }
 
     /// Returns the distance that `node` has while it holds `vector`.
-    pub fn measure_vector(&self, NodeId(node): NodeId, vector: &[u8]) -> f32 {
+    pub fn measure_vector(&self, SlotIndex(node): SlotIndex, vector: &[u8]) -> f32 {
         let (codes, _) = self.get_codes(node);
         let mut slot_bytes = vec![0; codes.get_slot_bytes()];
         codes.encode_slot(node, vector, &mut slot_bytes);

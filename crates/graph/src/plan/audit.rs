@@ -22,7 +22,7 @@ use crate::search::traversal::Traversal;
 use crate::source::collect_vectors;
 use crate::{Graph, SearchScratch, VectorSource};
 use hashbrown::HashSet;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// A quarter of the narrowest beam of a search, so that similar queries find the node too.
 const NARROW_BEAM_WIDTH: usize = 8;
@@ -93,7 +93,11 @@ impl<Inner: Probe> Probe for TargetProbe<'_, Inner> {
 
 impl Graph {
     /// Searches for each of `nodes`. Like a search, it may run at any time.
-    pub(super) fn audit_nodes(&self, nodes: &[NodeId], vectors: &dyn VectorSource) -> Vec<Finding> {
+    pub(super) fn audit_nodes(
+        &self,
+        nodes: &[SlotIndex],
+        vectors: &dyn VectorSource,
+    ) -> Vec<Finding> {
         if nodes.is_empty() {
             return Vec::new();
         }

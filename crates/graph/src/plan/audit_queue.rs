@@ -12,7 +12,7 @@ use super::jobs::{JobQueue, Pace, Task};
 use crate::Graph;
 use crate::header::{Header, Sweep};
 use std::collections::VecDeque;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// A smaller graph is scanned and not traversed.
 const MIN_LIVE_COUNT: u32 = 1024;
@@ -62,7 +62,7 @@ impl Task for AuditTask {
 
     fn run_task(&self, batch: &Batch<'_>) -> Self::Output {
         let is_live = |&node: &u32| batch.is_in_view(node) && batch.graph.rows.is_live(node);
-        let nodes = Vec::from_iter(self.nodes.iter().copied().filter(is_live).map(NodeId));
+        let nodes = Vec::from_iter(self.nodes.iter().copied().filter(is_live).map(SlotIndex));
         (nodes.len(), batch.graph.audit_nodes(&nodes, batch.vectors))
     }
 }

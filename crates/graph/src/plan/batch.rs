@@ -9,7 +9,7 @@ use crate::{Graph, GraphError, SlotState, VectorSource};
 use hashbrown::HashSet;
 use rayon::prelude::*;
 use vecgraft_distance::CodeLine;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// A possible end of a link: a stored node, or one that the batch inserts.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -37,7 +37,7 @@ pub struct Batch<'a> {
     pub vectors: &'a dyn VectorSource,
     /// In pseudo-random order. An insert considers only those before it, so the early ones get long
     /// links even if the request is sorted.
-    pub inserts: Vec<(NodeId, &'a [u8])>,
+    pub inserts: Vec<(SlotIndex, &'a [u8])>,
     /// One for each of `inserts`.
     pub hints: Vec<Option<&'a NeighborHint>>,
     pub inserted_nodes: HashSet<u32>,
@@ -57,7 +57,7 @@ impl<'a> Batch<'a> {
         vectors: &'a dyn VectorSource,
     ) -> Result<Self, GraphError> {
         let (graph, view) = (base.graph, &*base.view);
-        let report_slot = |node: NodeId, operation| GraphError::InvalidSlot {
+        let report_slot = |node: SlotIndex, operation| GraphError::InvalidSlot {
             node: node.0,
             state: base.get_state(node),
             operation,
@@ -150,7 +150,7 @@ impl<'a> Batch<'a> {
     pub fn read_vector<'s>(&'s self, endpoint: Endpoint, buffer: &'s mut Vec<u8>) -> &'s [u8] {
         match endpoint.insert_index {
             Some(index) => self.inserts[index as usize].1,
-            None => self.vectors.read_vector(NodeId(endpoint.node), buffer),
+            None => self.vectors.read_vector(SlotIndex(endpoint.node), buffer),
         }
     }
 

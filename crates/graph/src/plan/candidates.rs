@@ -11,18 +11,18 @@ use crate::search::beam::BeamLimits;
 use crate::search::probe::ExactProbe;
 use crate::search::traversal::{Routing, Traversal};
 use vecgraft_distance::CodeQuery;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// The expansions allowed, per beam entry, for finding live nodes among dead ones.
 const LIVE_SEARCH_BUDGET: usize = 16;
 /// Codes are not used if one in this many of a beam's nodes is below their noise floor.
 const UNRESOLVED_DIVISOR: usize = 4;
 
-/// An insert continues within this slack of its neighbor at this rank, up to this many expansions for each
+/// An insert continues within this distance margin of its neighbor at this rank, up to this many expansions for each
 /// beam entry. The neighbors that only a long search finds are the links that hard queries need:
-/// see `journal/insert-slack.md`.
-const INSERT_SLACK: f32 = 0.32;
-const SLACK_RANK: usize = 10;
+/// see `journal/insert-distance margin.md`.
+const INSERT_DISTANCE_MARGIN: f32 = 0.32;
+const DISTANCE_MARGIN_RANK: usize = 10;
 const EXPANSIONS_PER_BEAM_ENTRY: usize = 3;
 
 impl Config {
@@ -90,7 +90,7 @@ fn traverse_from_entry_points(
     lifted_radius
 }
 
-/// Continues `traversal` within the slack, and appends the nodes that thereby enter its beam.
+/// Continues `traversal` within the distance margin, and appends the nodes that thereby enter its beam.
 fn extend_traversal(
     traversal: &mut Traversal,
     probe: &mut impl HubProbe,
@@ -99,7 +99,7 @@ fn extend_traversal(
 ) {
     let old_candidates = traversal.beam.get_candidates().to_vec();
     let limits = &mut traversal.beam.limits;
-    (limits.slack, limits.result_count) = (INSERT_SLACK, SLACK_RANK);
+    (limits.distance_margin, limits.result_count) = (INSERT_DISTANCE_MARGIN, DISTANCE_MARGIN_RANK);
     limits.max_expansion_count = EXPANSIONS_PER_BEAM_ENTRY * limits.width;
     traversal.expand_nodes(probe, rows, &mut |_| true, Routing::AllNodes);
     let new_candidates = (traversal.beam.get_candidates().iter())
@@ -212,7 +212,7 @@ impl CandidateFinder {
                 ..BeamLimits::from_width(config.row_width)
             });
             traversal.add_seeds(&mut exact_probe, entry_points);
-            let filter = &mut |node: NodeId| rows.is_live(node.0) && batch.is_linkable(node.0);
+            let filter = &mut |node: SlotIndex| rows.is_live(node.0) && batch.is_linkable(node.0);
             traversal.expand_nodes(&mut exact_probe, rows, filter, Routing::AllNodes);
             let candidates = traversal.beam.get_candidates().iter();
             output.extend(candidates.map(|candidate| Endpoint::from_stored(candidate.get_node())));

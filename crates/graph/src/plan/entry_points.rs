@@ -11,7 +11,7 @@ use super::norm_points::choose_norm_points;
 use crate::graph::{SAMPLED_POINT_COUNT, View};
 use crate::rows::mix_bits;
 use vecgraft_distance::{CodeLine, CodeQuery, Measure};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Random slots that are tried for each entry point that deletes have removed from the sample.
 const ATTEMPTS_PER_MISSING_POINT: usize = 16;
@@ -91,7 +91,7 @@ fn compute_central_bound(distances: impl Iterator<Item = f32>) -> Option<f32> {
 }
 
 /// Lists those of `nodes` that are central, unless a sampled point of `view` is.
-pub fn list_central_nodes(view: &View, nodes: &[NodeId]) -> Vec<u32> {
+pub fn list_central_nodes(view: &View, nodes: &[SlotIndex]) -> Vec<u32> {
     let Some(codes) = &view.codes else {
         return Vec::new();
     };

@@ -11,10 +11,10 @@ use crate::codes::CodeTable;
 use crate::{Graph, VectorSource};
 use std::borrow::Cow;
 use vecgraft_distance::CodeLine;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Stands for the slot of a vector that has none yet.
-const PLACEHOLDER_NODE: NodeId = NodeId(u32::MAX - 2);
+const PLACEHOLDER_NODE: SlotIndex = SlotIndex(u32::MAX - 2);
 /// A hint is discarded if more than one of this many of its nodes is no longer live.
 const LOST_NODE_DIVISOR: usize = 4;
 

@@ -16,7 +16,7 @@ use crate::search::beam::Candidate;
 use crate::search::probe::{CodeProbe, ExactProbe, Probe};
 use crate::search::traversal::Traversal;
 use vecgraft_distance::{CodeQuery, ExactQuery, Measure};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Each hub of a search costs one more traversal.
 const MAX_HUB_COUNT: usize = 4;
@@ -112,7 +112,7 @@ impl HubProbe for ExactProbe<'_> {
         (hub.radius, hub.noise_floor, hub.is_central) = (0.0, 0.0, false);
         if self.rows.get_state(node) != FREE {
             let (measure, format) = (query.get_measure(), query.get_format());
-            let vector = self.vectors.read_vector(NodeId(node), &mut hub.buffer);
+            let vector = self.vectors.read_vector(SlotIndex(node), &mut hub.buffer);
             (hub.exact_query).set_vector(get_hub_measure(measure), format, vector);
             let hub_norm = hub.exact_query.compute_norm();
             hub.set_radius(measure, candidate.get_distance(), || {

@@ -50,7 +50,7 @@ use rayon::prelude::*;
 use row_updates::RowChanges;
 use std::sync::Arc;
 use sweep::SweepStep;
-use vecgraft_model::{NodeId, VectorOptions};
+use vecgraft_model::{SlotIndex, VectorOptions};
 
 /// Enough inserts to keep all cores busy. Each is compared with the earlier ones of its batch.
 pub const BUILD_BATCH_SIZE: usize = 4096;
@@ -63,11 +63,11 @@ const MAX_SERIAL_PRUNING_COUNT: usize = 6;
 pub struct PlanRequest<'a> {
     /// Distinct slots that are not live, with their vectors, which the source need not hold yet.
     /// They come from `list_free_slots`, or from another node: a dead slot is accepted too.
-    pub inserts: &'a [(NodeId, &'a [u8])],
+    pub inserts: &'a [(SlotIndex, &'a [u8])],
     /// Empty, or one for each insert.
     pub hints: &'a [Option<&'a NeighborHint>],
     /// Distinct live slots.
-    pub deletes: &'a [NodeId],
+    pub deletes: &'a [SlotIndex],
     /// The earlier deltas that may not be applied yet. They must allow planning, and the source must
     /// hold their vectors.
     pub pending: Option<&'a PendingDeltas>,
@@ -96,7 +96,7 @@ impl PlannedGraph<'_> {
 
 impl Graph {
     /// Builds links over the distinct `nodes`.
-    pub fn build(options: &VectorOptions, nodes: &[NodeId], vectors: &dyn VectorSource) -> Self {
+    pub fn build(options: &VectorOptions, nodes: &[SlotIndex], vectors: &dyn VectorSource) -> Self {
         let graph = Self::new(options);
         let insert_nodes = |nodes| {
             (graph.update_nodes(nodes, &[], vectors)).expect("nodes must be distinct");
@@ -112,8 +112,8 @@ impl Graph {
     /// `inserts` already. An empty batch is a step of background work.
     pub fn update_nodes(
         &self,
-        inserts: &[NodeId],
-        deletes: &[NodeId],
+        inserts: &[SlotIndex],
+        deletes: &[SlotIndex],
         vectors: &dyn VectorSource,
     ) -> Result<(), GraphError> {
         let vector_bytes = self.config.format.get_byte_count();

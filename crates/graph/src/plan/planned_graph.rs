@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_distance::{CodeLine, load_link_line, run_vectorized};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// One slot in this many may stay free, which bounds the mean scan for a free slot.
 const MAX_MEAN_FREE_GAP: u32 = 256;
@@ -55,13 +55,13 @@ impl<'a> PlannedGraph<'a> {
         (self.get_rows_digest()).wrapping_add(self.view.compute_digest())
     }
 
-    pub fn get_state(&self, node: NodeId) -> SlotState {
+    pub fn get_state(&self, node: SlotIndex) -> SlotState {
         SlotState::from_byte(self.get_state_byte(node.0))
     }
 
     /// Lists the slots to use for inserts: free ones, then new ones. It omits those that a pending
     /// delta frees, because a traversal can still reach them.
-    pub fn list_free_slots(&self) -> impl Iterator<Item = NodeId> + use<'a> {
+    pub fn list_free_slots(&self) -> impl Iterator<Item = SlotIndex> + use<'a> {
         let (rows, pending) = (&self.graph.rows, self.pending);
         let Header {
             counts,
@@ -77,7 +77,7 @@ impl<'a> PlannedGraph<'a> {
             .filter(move |&node| rows.get_state(node) == FREE && pending.find_state(node).is_none())
             .take(counts.get_free_count().saturating_sub(omitted_count) as usize)
             .chain(counts.slot_count..u32::MAX - 1)
-            .map(NodeId)
+            .map(SlotIndex)
     }
 
     /// Returns where the scan for free slots continues after a batch that has taken `nodes` from it.
@@ -104,7 +104,7 @@ impl<'a> PlannedGraph<'a> {
     pub fn check_delta(
         &self,
         delta: &[u8],
-        inserts: &[(NodeId, &[u8])],
+        inserts: &[(SlotIndex, &[u8])],
     ) -> Result<u64, GraphError> {
         let delta = Delta::decode_bytes(delta, self.graph.config.row_width)?;
         self.check_code_change(&delta, inserts)?;
@@ -133,7 +133,7 @@ impl<'a> PlannedGraph<'a> {
     fn check_code_change(
         &self,
         delta: &Delta,
-        inserts: &[(NodeId, &[u8])],
+        inserts: &[(SlotIndex, &[u8])],
     ) -> Result<(), GraphError> {
         let Some(change) = &delta.code_change else {
             return Ok(());

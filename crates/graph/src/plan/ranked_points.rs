@@ -7,7 +7,7 @@ use super::ties::{is_tie, separate_tie};
 use crate::codes::CodeTable;
 use crate::search::beam::Candidate;
 use vecgraft_distance::{BLOCK_CODE_COUNT, CodeMatrix, CodeQuery, ExactQuery};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// This many candidates may be below the noise floor of the codes without any vector being read.
 const MAX_UNRESOLVED_COUNT: usize = 2;
@@ -43,7 +43,7 @@ pub struct RankedPoints {
     exact_query: ExactQuery,
     indexes: Vec<u32>,
     distances: Vec<f32>,
-    stored_nodes: Vec<NodeId>,
+    stored_nodes: Vec<SlotIndex>,
     buffer: Vec<u8>,
 }
 
@@ -375,7 +375,7 @@ impl RankedPoints {
                 self.vector_bytes[index * byte_count..][..byte_count]
                     .copy_from_slice(batch.inserts[insert_index as usize].1);
             } else {
-                self.stored_nodes.push(NodeId(endpoint.node));
+                self.stored_nodes.push(SlotIndex(endpoint.node));
                 self.indexes.push(index as u32);
             }
         }

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 const JOB_SLOT_COUNT: usize = 64;
 /// Slots encoded per batch that has clients, and per idle batch. The delta carries their codes.
@@ -37,7 +37,7 @@ impl Task for RecodeTask {
         let used_nodes =
             (self.slots.clone()).filter(|&node| batch.base.get_state_byte(node) != FREE);
         let (nodes, slot_bytes) = (
-            Vec::from_iter(used_nodes.map(NodeId)),
+            Vec::from_iter(used_nodes.map(SlotIndex)),
             self.codes.get_slot_bytes(),
         );
         let mut bytes = vec![0; self.slots.len() * slot_bytes];

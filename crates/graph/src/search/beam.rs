@@ -1,8 +1,8 @@
 //! The sorted list of the nearest nodes that a traversal has expanded, and the rule that ends it.
 
-/// The last result counts as at least this fraction of the slack beyond the first. Results that are
+/// The last result counts as at least this fraction of the distance margin beyond the first. Results that are
 /// closer together are near-duplicates, which say as little about unseen nodes as one result does.
-const MIN_SPREAD_PER_SLACK: f32 = 0.3;
+const MIN_SPREAD_PER_DISTANCE_MARGIN: f32 = 0.3;
 
 /// A node with its distance, in one integer that sorts by distance and then by node.
 ///
@@ -32,7 +32,7 @@ impl Candidate {
 }
 
 /// A traversal has converged once it has expanded the nearest `width` candidates, and all nodes within
-/// `slack` of the candidate at rank `result_count`.
+/// `distance_margin` of the candidate at rank `result_count`.
 #[derive(Clone, Copy, Default)]
 pub struct BeamLimits {
     /// At least `result_count`, which is positive.
@@ -41,7 +41,7 @@ pub struct BeamLimits {
     pub max_width: usize,
     pub result_count: usize,
     /// A fraction of the distance from `least_distance` to that candidate.
-    pub slack: f32,
+    pub distance_margin: f32,
     pub least_distance: f32,
     /// No node at this distance or beyond is expanded.
     pub max_distance: f32,
@@ -55,7 +55,7 @@ impl BeamLimits {
             width,
             max_width: width,
             result_count: 1,
-            slack: 0.0,
+            distance_margin: 0.0,
             least_distance: 0.0,
             max_distance: f32::INFINITY,
             max_expansion_count: usize::MAX,
@@ -106,7 +106,7 @@ impl Beam {
     pub fn compute_bound(&self) -> f32 {
         let BeamLimits {
             width,
-            slack,
+            distance_margin,
             least_distance,
             max_distance,
             ..
@@ -114,12 +114,22 @@ impl Beam {
         let Some(last) = self.candidates.get(width - 1) else {
             return max_distance;
         };
-        let add_slack =
-            |distance: f32, slack| distance + slack * (distance - least_distance).max(0.0);
+        let add_distance_margin = |distance: f32, distance_margin| {
+            distance + distance_margin * (distance - least_distance).max(0.0)
+        };
         let first_distance = self.candidates[0].get_distance();
-        let result_distance = add_slack(first_distance, MIN_SPREAD_PER_SLACK * slack);
-        let slack_bound = add_slack(result_distance.max(self.get_result_distance()), slack);
-        let bound = last.get_distance().max(slack_bound).min(max_distance);
+        let result_distance = add_distance_margin(
+            first_distance,
+            MIN_SPREAD_PER_DISTANCE_MARGIN * distance_margin,
+        );
+        let distance_margin_bound = add_distance_margin(
+            result_distance.max(self.get_result_distance()),
+            distance_margin,
+        );
+        let bound = last
+            .get_distance()
+            .max(distance_margin_bound)
+            .min(max_distance);
         // A negative distance is rounded up in a candidate.
         if bound < 0.0 {
             bound.next_down()
@@ -141,7 +151,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn bound_a_full_beam_by_its_last_candidate_or_by_the_slack() {
+    fn bound_a_full_beam_by_its_last_candidate_or_by_the_distance_margin() {
         let mut beam = Beam::default();
         beam.reset_limits(BeamLimits::from_width(3));
         for (distance, expected_bound) in [
@@ -153,7 +163,7 @@ mod tests {
             beam.insert_candidate(Candidate::new(0, distance));
             assert_eq!(beam.compute_bound(), expected_bound);
         }
-        (beam.limits.result_count, beam.limits.slack) = (2, 0.5);
+        (beam.limits.result_count, beam.limits.distance_margin) = (2, 0.5);
         assert_eq!(beam.compute_bound(), 6.0);
     }
 

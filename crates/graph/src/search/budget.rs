@@ -21,9 +21,9 @@ pub const ESCALATION_FACTOR: u32 = 3;
 const EXPANSIONS_PER_RANKED_VECTOR: usize = 4;
 /// In a larger index, an explicit budget grows with the square root of the node count.
 const BASE_NODE_COUNT: f32 = 250_000.0;
-/// The hard slack for up to this many results, as a fraction of the slack.
+/// The hard distance margin for up to this many results, as a fraction of the distance margin.
 const BASE_RESULT_COUNT: f32 = 10.0;
-const HARD_SLACK_FRACTION: f32 = 0.92;
+const HARD_DISTANCE_MARGIN_FRACTION: f32 = 0.92;
 
 /// Returns `base` to the power of `numerator` / 64, for a `numerator` below 64. Unlike `powf`, square
 /// roots give the same bits on every platform.
@@ -44,16 +44,16 @@ impl SearchQuery<'_> {
             effort: scale_count(self.effort),
             budget: scale_count(self.budget),
             escalation_budget: scale_count(self.escalation_budget),
-            slack: self.slack / compute_power(ratio, 19),
+            distance_margin: self.distance_margin / compute_power(ratio, 19),
             ..self
         }
     }
 
-    /// Returns the slack of a hard traversal. It falls far more slowly with `result_count` than that of
+    /// Returns the distance margin of a hard traversal. It falls far more slowly with `result_count` than that of
     /// `scale_to_count`: see `journal/far-queries.md`.
-    pub(super) fn get_hard_slack(&self) -> f32 {
+    pub(super) fn get_hard_distance_margin(&self) -> f32 {
         let ratio = (self.result_count as f32 / BASE_RESULT_COUNT).max(1.0);
-        HARD_SLACK_FRACTION * self.slack * compute_power(ratio, 11)
+        HARD_DISTANCE_MARGIN_FRACTION * self.distance_margin * compute_power(ratio, 11)
     }
 
     /// Returns the query whose budgets give a hard search the same recall among `live_count` nodes.
@@ -153,7 +153,7 @@ mod tests {
         vector: &[],
         result_count: 10,
         effort: 64,
-        slack: 0.26,
+        distance_margin: 0.26,
         budget: 1024,
         escalation_budget: u32::MAX,
         excluded: None,
@@ -170,11 +170,14 @@ mod tests {
     }
 
     #[test]
-    fn lower_the_hard_slack_less_than_the_slack_for_more_results() {
+    fn lower_the_hard_distance_margin_less_than_the_distance_margin_for_more_results() {
         for (result_count, expected) in [(10, [0.26, 0.239]), (100, [0.131, 0.179])] {
             let query = QUERY.scale_to_count(result_count);
-            let slacks = [query.slack, query.get_hard_slack()];
-            assert_eq!(slacks.map(|slack| (slack * 1e3).round() / 1e3), expected);
+            let distance_margins = [query.distance_margin, query.get_hard_distance_margin()];
+            assert_eq!(
+                distance_margins.map(|distance_margin| (distance_margin * 1e3).round() / 1e3),
+                expected
+            );
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A traversal in which a group counts as one node, and each norm band has its own frontier.
 //!
 //! A *group* is a set of vectors that are much nearer to each other than to the query, such as
-//! near-duplicates or placeholders. One group can fill a beam and shorten its slack, and so can one
+//! near-duplicates or placeholders. One group can fill a beam and shorten its distance margin, and so can one
 //! band. Within a group the coarse traversal follows only the links to the best members, so its cost
 //! does not depend on the sizes of the groups.
 //!
@@ -14,7 +14,7 @@ use super::frontier::{Frontier, list_set_bits};
 use super::link_probe::{LinkLists, LinkProbe};
 use super::task::{MergeBuffers, Results, SearchTask};
 use super::traversal::VisitedNodes;
-use super::{Neighbor, REQUIRED_SLACK_FRACTION};
+use super::{Neighbor, REQUIRED_DISTANCE_MARGIN_FRACTION};
 use crate::norm_bands::find_band_index;
 use std::ops::Range;
 use vecgraft_distance::find_values_below;
@@ -40,7 +40,7 @@ const FURTHER_MEMBER_COUNT: usize = 4;
 /// from every better result than they are.
 const MAX_DISTANCE_MULTIPLE: f32 = 4.0;
 /// The ordinary traversal covers a band that has one of this many nodes of its beam, unless gaps
-/// separate it from all large bands. Its slack would include those.
+/// separate it from all large bands. Its distance margin would include those.
 const COVERED_DIVISOR: usize = 4;
 /// A step expands this fraction of the nodes expanded so far in each band. Their reads overlap.
 const STEP_DIVISOR: usize = 8;
@@ -126,7 +126,7 @@ impl CoarseSearch {
     }
 
     /// Fills `nodes`, once for the bands and once for a group, if the sorted `candidates` of the
-    /// ordinary traversal need that. It then returns the origin of that traversal's slack from now
+    /// ordinary traversal need that. It then returns the origin of that traversal's distance margin from now
     /// on, which has been `least_distance`.
     pub fn find_nodes(
         &mut self,
@@ -185,7 +185,7 @@ impl CoarseSearch {
             probe,
             &candidates[..candidates.len().min(task.query.get_beam_width())],
         );
-        let band_origin = traversal.find_slack_origin();
+        let band_origin = traversal.find_distance_margin_origin();
         self.buffers = Some(buffers);
         self.nodes.extend(task.view.get_norm_points());
         self.nodes.sort_unstable();
@@ -199,10 +199,10 @@ impl CoarseSearch {
 enum Extent {
     /// The ordinary traversal covers the band.
     None,
-    /// Its slack extends into the band, whose norms continue those of a covered one.
+    /// Its distance margin extends into the band, whose norms continue those of a covered one.
     Beam,
     #[default]
-    BeamAndSlack,
+    BeamAndMargin,
 }
 
 /// The progress within one band, or among all nodes of a field without bands.
@@ -213,7 +213,7 @@ struct BandProgress {
     new_nodes: Vec<u32>,
     new_distances: Vec<f32>,
     extent: Extent,
-    /// No node of the band is nearer. The slack is measured from here.
+    /// No node of the band is nearer. The distance margin is measured from here.
     least_distance: f32,
     /// Of all candidates so far.
     nearest_distance: f32,
@@ -226,18 +226,20 @@ impl BandProgress {
     fn reset_progress(&mut self, least_distance: f32) {
         self.candidates.clear_nodes();
         self.beam_distances.clear();
-        (self.extent, self.expansion_count) = (Extent::BeamAndSlack, 0);
+        (self.extent, self.expansion_count) = (Extent::BeamAndMargin, 0);
         (self.least_distance, self.nearest_distance) = (least_distance, f32::INFINITY);
     }
 
     /// Returns the distance below which candidates are expanded. The results are within `result_bound`.
     fn compute_bound(&self, task: &SearchTask<'_>, result_bound: f32, has_met_group: bool) -> f32 {
         let (origin, has_bands) = (self.least_distance, !task.bands.is_empty());
-        let slack_factor = match self.extent {
+        let distance_margin_factor = match self.extent {
             _ if has_bands && origin >= result_bound => return f32::NEG_INFINITY,
             Extent::None => return f32::NEG_INFINITY,
             Extent::Beam => 1.0,
-            Extent::BeamAndSlack => 1.0 + REQUIRED_SLACK_FRACTION * task.query.slack,
+            Extent::BeamAndMargin => {
+                1.0 + REQUIRED_DISTANCE_MARGIN_FRACTION * task.query.distance_margin
+            }
         };
         let scale_distance = |distance: f32, factor: f32| origin + factor * (distance - origin);
         let width = get_band_width(task);
@@ -245,11 +247,12 @@ impl BandProgress {
             self.nearest_distance.max(result_bound),
             MAX_DISTANCE_MULTIPLE,
         );
-        // The results may all be in one group, so the band's own nodes set its slack.
+        // The results may all be in one group, so the band's own nodes set its distance margin.
         if let Some(&last_distance) = self.beam_distances.get(width - 1) {
             let result_distance =
                 self.beam_distances[task.query.result_count - 1].max(result_bound);
-            bound = bound.min(last_distance.max(scale_distance(result_distance, slack_factor)));
+            bound = bound
+                .min(last_distance.max(scale_distance(result_distance, distance_margin_factor)));
         }
         // A result that needs a cosine below a half does not stand out from the nodes that lead to it.
         // That does not hold for a group, which can hide any better result.
@@ -258,7 +261,7 @@ impl BandProgress {
             && self.expansion_count >= width
             && result_bound > origin / 2.0
         {
-            bound = bound.min(scale_distance(result_bound, slack_factor));
+            bound = bound.min(scale_distance(result_bound, distance_margin_factor));
         }
         bound
     }
@@ -329,8 +332,8 @@ impl CoarseTraversal<'_> {
     }
 
     /// Returns the least distance of the longest covered band, or else of the shortest large one that
-    /// can hold results. The slack of a longer band would include all nodes of that one.
-    fn find_slack_origin(&self) -> Option<f32> {
+    /// can hold results. The distance margin of a longer band would include all nodes of that one.
+    fn find_distance_margin_origin(&self) -> Option<f32> {
         let list_bands = || self.task.bands.iter().zip(self.frontiers.iter());
         let result_bound = self.results.get_bound();
         (list_bands().find(|(_, frontier)| frontier.extent == Extent::None))

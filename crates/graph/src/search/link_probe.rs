@@ -91,7 +91,7 @@ pub trait LinkProbe: Probe {
     /// Fills the distances, lengths and norms of `lists`.
     fn measure_links(&mut self, lists: &mut LinkLists);
 
-    /// Returns the origin of the slack of a traversal whose nearest seed is `seed`.
+    /// Returns the origin of the distance margin of a traversal whose nearest seed is `seed`.
     fn find_least_distance(&mut self, seed: u32, sample: &[u32]) -> f32;
 
     /// Returns whether the source at `index` of the measured `lists` is known to be central.

@@ -40,16 +40,16 @@ use std::sync::Arc;
 use task::{MergeBuffers, SearchTask};
 use traversal::Traversal;
 use vecgraft_distance::{EncodeScratch, Measure};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
-/// A coarse traversal continues within this fraction of the slack.
-const REQUIRED_SLACK_FRACTION: f32 = 0.7;
+/// A coarse traversal continues within this fraction of the distance margin.
+const REQUIRED_DISTANCE_MARGIN_FRACTION: f32 = 0.7;
 /// Results are stable once a traversal has expanded this many times the nodes that it needed for them.
 const CONVERGENCE_FACTOR: usize = 8;
 /// The re-ranking margin of a traversal, in standard deviations: at least the first, plus the others
-/// for each unit of slack and of the logarithm of the beam width per result.
+/// for each unit of distance margin and of the logarithm of the beam width per result.
 const MIN_MARGIN: f32 = 0.7;
-const MARGIN_PER_SLACK: f32 = 2.0;
+const RANKING_MARGIN_PER_DISTANCE_MARGIN: f32 = 2.0;
 const MARGIN_PER_LOG_WIDTH: f32 = 0.4;
 /// A scan uses this margin, at which re-ranking loses fewer than 1 in 10,000 results.
 const MAX_MARGIN: f32 = 4.0;
@@ -72,13 +72,13 @@ pub struct SearchQuery<'a> {
     pub effort: u32,
     /// Widens the beam to all nodes within this fraction beyond the last result's distance, which
     /// gives hard queries more effort. 0 keeps the width fixed.
-    pub slack: f32,
+    pub distance_margin: f32,
     /// The most expansions of the first stage. 0 selects a multiple of `effort`.
     pub budget: u32,
     /// The most expansions of the escalation. 0 selects a multiple of the first budget.
     pub escalation_budget: u32,
     /// A node that `search` treats as absent, to measure recall with a stored vector as the query.
-    pub excluded: Option<NodeId>,
+    pub excluded: Option<SlotIndex>,
     /// The version of the graph to search. Without one, the search may see later deltas in part.
     pub pinned: Option<&'a PinnedGraph>,
 }
@@ -92,13 +92,14 @@ impl SearchQuery<'_> {
     fn get_ranking_margin(&self) -> f32 {
         let relative_width = self.get_beam_width() as f32 / self.result_count.max(10) as f32;
         let width_margin = MARGIN_PER_LOG_WIDTH * ranking::approximate_logarithm(relative_width);
-        (MIN_MARGIN + width_margin + MARGIN_PER_SLACK * self.slack).min(MAX_MARGIN)
+        (MIN_MARGIN + width_margin + RANKING_MARGIN_PER_DISTANCE_MARGIN * self.distance_margin)
+            .min(MAX_MARGIN)
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Neighbor {
-    pub node: NodeId,
+    pub node: SlotIndex,
     /// Exact distance to the vector that the slot held when it was read.
     pub distance: f32,
 }
@@ -106,14 +107,14 @@ pub struct Neighbor {
 /// Decides which live nodes can be results.
 pub trait NodeFilter {
     /// Announces that `retain_nodes` will get `node`.
-    fn prefetch_node(&self, _node: NodeId) {}
+    fn prefetch_node(&self, _node: SlotIndex) {}
 
     /// Removes the rejected nodes and keeps the order of the others.
-    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>);
+    fn retain_nodes(&mut self, nodes: &mut Vec<SlotIndex>);
 }
 
-impl<Predicate: FnMut(NodeId) -> bool> NodeFilter for Predicate {
-    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
+impl<Predicate: FnMut(SlotIndex) -> bool> NodeFilter for Predicate {
+    fn retain_nodes(&mut self, nodes: &mut Vec<SlotIndex>) {
         nodes.retain(|&node| self(node));
     }
 }
@@ -180,7 +181,7 @@ impl Graph {
     pub fn scan<'s>(
         &self,
         query: SearchQuery<'_>,
-        nodes: &[NodeId],
+        nodes: &[SlotIndex],
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> &'s [Neighbor] {
@@ -202,7 +203,7 @@ impl Graph {
             if node % SLOTS_PER_PAUSE == 0 {
                 pause();
             }
-            rows.is_live(node) && Some(NodeId(node)) != query.excluded
+            rows.is_live(node) && Some(SlotIndex(node)) != query.excluded
         });
         if self.try_short_scan(query, &view, nodes.clone(), vectors, scratch) {
             return &scratch.ranking.neighbors;

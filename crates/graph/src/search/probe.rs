@@ -8,7 +8,7 @@ use crate::search::RowReader;
 use std::cell::Cell;
 use std::iter::once;
 use vecgraft_distance::{CodeQuery, DistancePredictions, ExactQuery, Measure};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// An outer point is at least half as far from the center as the farthest sampled point but this many.
 const OUTLIER_POINT_COUNT: usize = 3;
@@ -116,9 +116,9 @@ impl CodeProbe<'_> {
         }
     }
 
-    /// Returns the origin from which a slack is measured: the least distance of a vector as far from
+    /// Returns the origin from which a distance margin is measured: the least distance of a vector as far from
     /// the center as `seed`, or as a typical outer one of `sample`. Placeholders near the center would
-    /// leave no slack, and they can be most of `sample`.
+    /// leave no distance margin, and they can be most of `sample`.
     pub fn find_least_distance(&self, seed: u32, sample: &[u32]) -> f32 {
         let seed_distance = self.compute_least_distance(seed);
         let Some(center_distance) = self.query.get_distance_to_center() else {
@@ -163,7 +163,7 @@ impl Probe for CodeProbe<'_> {
 #[derive(Default)]
 pub struct ExactScratch {
     pub query: ExactQuery,
-    pub nodes: Vec<NodeId>,
+    pub nodes: Vec<SlotIndex>,
     pub indexes: Vec<usize>,
     buffer: Vec<u8>,
     /// Vectors read since the owner last reset it.
@@ -184,7 +184,7 @@ impl ExactScratch {
         self.indexes.clear();
         for (index, &node) in nodes.iter().enumerate() {
             if rows.get_state(node) != FREE {
-                self.nodes.push(NodeId(node));
+                self.nodes.push(SlotIndex(node));
                 self.indexes.push(index);
             }
         }

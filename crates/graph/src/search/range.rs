@@ -5,7 +5,7 @@ use super::scan::{CHUNK_NODE_COUNT, measure_in_blocks};
 use super::{SearchMethod, SearchScratch};
 use crate::{Graph, PinnedGraph};
 use vecgraft_distance::DistancePredictions;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 impl Graph {
     /// Removes from `nodes` those that are farther than `radius` from `vector` by their codes alone.
@@ -14,7 +14,7 @@ impl Graph {
         &self,
         vector: &[u8],
         radius: f32,
-        nodes: &mut Vec<NodeId>,
+        nodes: &mut Vec<SlotIndex>,
         pinned: Option<&PinnedGraph>,
         scratch: &mut SearchScratch,
     ) {
@@ -24,7 +24,7 @@ impl Graph {
             scratch.work.record_method(SearchMethod::CodeScan);
             let probe = scratch.code.create_probe(self.read_rows(pinned), codes);
             let all_nodes = std::mem::take(nodes).into_iter().map(|node| node.0);
-            nodes.extend(list_range_candidates(probe, all_nodes, radius).map(NodeId));
+            nodes.extend(list_range_candidates(probe, all_nodes, radius).map(SlotIndex));
         }
     }
 }

@@ -11,7 +11,7 @@ use super::{Neighbor, SearchQuery};
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use vecgraft_distance::DistancePredictions;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// The margin of the last result's upper bound. It is small because the errors of several
 /// candidates average out in it.
@@ -56,8 +56,8 @@ pub struct Ranking {
 
 impl Ranking {
     /// Returns the nodes whose exact distances `rank_selected` needs.
-    pub fn get_selected_nodes(&self) -> impl ExactSizeIterator<Item = NodeId> {
-        self.nodes.iter().copied().map(NodeId)
+    pub fn get_selected_nodes(&self) -> impl ExactSizeIterator<Item = SlotIndex> {
+        self.nodes.iter().copied().map(SlotIndex)
     }
 
     /// Returns the results, nearest first, or `None` if `distances` refute the codes' predictions, so
@@ -297,7 +297,7 @@ impl Ranking {
     /// Makes `neighbors` of the nearest `result_count` of `nodes`.
     fn collect_neighbors(&mut self, result_count: usize) {
         let create_neighbor = |(&node, &distance)| Neighbor {
-            node: NodeId(node),
+            node: SlotIndex(node),
             distance,
         };
         let neighbors = &mut self.neighbors;

@@ -21,8 +21,8 @@ use crate::norm_bands::BAND_SAMPLE_COUNT;
 use crate::{Graph, VectorSource};
 
 /// A traversal that has used up its first budget is near convergence if it has covered this fraction
-/// of the slack. An escalation continues within it.
-const MIN_COVERED_SLACK_FRACTION: f32 = 0.4;
+/// of the distance margin. An escalation continues within it.
+const MIN_COVERED_DISTANCE_MARGIN_FRACTION: f32 = 0.4;
 /// The exact distance of the last result may exceed the radius of the beam by this fraction.
 const MAX_UNCOVERED_FRACTION: f32 = 0.08;
 /// The beam of an escalation is wider by this factor, because links can fit its query as badly as codes.
@@ -210,7 +210,7 @@ impl SearchScratch {
             let traversal = &mut self.traversal;
             let mut limits = BeamLimits {
                 width: (task.query.get_beam_width()).saturating_mul(ESCALATION_WIDTH_FACTOR),
-                slack: task.get_slack(traversal),
+                distance_margin: task.get_distance_margin(traversal),
                 least_distance: traversal.beam.limits.least_distance,
                 ..task.create_limits()
             };
@@ -251,12 +251,12 @@ impl SearchTask<'_> {
     /// stable. In a small index a hard query exhausts the budget once a scan is competitive.
     fn judge_convergence(&self, traversal: &Traversal) -> Ending {
         let beam = &traversal.beam;
-        let (distance, slack) = (
+        let (distance, distance_margin) = (
             beam.get_result_distance(),
-            MIN_COVERED_SLACK_FRACTION * self.get_slack(traversal),
+            MIN_COVERED_DISTANCE_MARGIN_FRACTION * self.get_distance_margin(traversal),
         );
         let is_covered = beam.radius.next_up()
-            >= distance + slack * (distance - beam.limits.least_distance).max(0.0);
+            >= distance + distance_margin * (distance - beam.limits.least_distance).max(0.0);
         let is_stable =
             traversal.expanded_nodes.len() >= CONVERGENCE_FACTOR * traversal.last_result_expansion;
         let prefers_scan = self.is_scan_competitive(traversal.distance_count)
@@ -267,9 +267,11 @@ impl SearchTask<'_> {
         }
     }
 
-    /// Returns the slack of the query, or with a filter the one to which `traversal` has adapted it.
-    fn get_slack(&self, traversal: &Traversal) -> f32 {
-        (self.filter).map_or(self.query.slack, |_| traversal.beam.limits.slack)
+    /// Returns the distance margin of the query, or with a filter the one to which `traversal` has adapted it.
+    fn get_distance_margin(&self, traversal: &Traversal) -> f32 {
+        (self.filter).map_or(self.query.distance_margin, |_| {
+            traversal.beam.limits.distance_margin
+        })
     }
 
     fn expand_nodes(&self, traversal: &mut Traversal, probe: &mut impl Probe) -> Ending {
@@ -280,7 +282,7 @@ impl SearchTask<'_> {
         BeamLimits {
             max_width: self.query.get_budget(),
             result_count: self.query.result_count,
-            slack: self.query.slack,
+            distance_margin: self.query.distance_margin,
             max_expansion_count: self.get_expansion_limit(),
             ..BeamLimits::from_width(self.query.get_beam_width())
         }
@@ -307,7 +309,7 @@ impl SearchTask<'_> {
             traversal.beam.limits.least_distance =
                 probe.find_least_distance(seed.get_node(), &self.view.entry_points);
         }
-        // Without this pause the slack would first widen the beam over a whole group.
+        // Without this pause the distance margin would first widen the beam over a whole group.
         let mut budget = std::mem::replace(&mut traversal.beam.limits.max_expansion_count, width);
         let (mut ending, min_budget) = (self.expand_nodes(traversal, probe), budget / 4);
         for is_paused in [true, false] {
@@ -339,7 +341,7 @@ impl SearchTask<'_> {
         ending
     }
 
-    /// Expands up to `budget` nodes in all. A traversal that proves hard switches to the hard slack.
+    /// Expands up to `budget` nodes in all. A traversal that proves hard switches to the hard distance margin.
     fn expand_within_budget(
         &self,
         traversal: &mut Traversal,
@@ -352,7 +354,7 @@ impl SearchTask<'_> {
             traversal.beam.limits.max_expansion_count = budget;
             return Ending::Converged;
         }
-        traversal.beam.limits.slack = self.query.get_hard_slack();
+        traversal.beam.limits.distance_margin = self.query.get_hard_distance_margin();
         traversal.beam.limits.max_expansion_count = budget;
         self.expand_nodes(traversal, probe)
     }
@@ -367,7 +369,7 @@ impl SearchTask<'_> {
         seeds: &[u32],
     ) -> Ending {
         let first_result_expansion = traversal.last_result_expansion;
-        let min_slack = MIN_COVERED_SLACK_FRACTION * limits.slack;
+        let min_distance_margin = MIN_COVERED_DISTANCE_MARGIN_FRACTION * limits.distance_margin;
         self.start_run(traversal, limits);
         traversal.add_seeds(probe, seeds);
         while self.expand_nodes(traversal, probe) == Ending::Exhausted {
@@ -389,7 +391,7 @@ impl SearchTask<'_> {
                 return Ending::Exhausted;
             }
             let limits = &mut traversal.beam.limits;
-            limits.slack = min_slack;
+            limits.distance_margin = min_distance_margin;
             limits.max_expansion_count = stable_count.min(budget);
         }
         Ending::Converged

@@ -4,7 +4,7 @@ use super::ranking::compare_neighbors;
 use super::{Neighbor, NodeFilter, RowReader, SearchQuery, TraversalLimits};
 use crate::graph::View;
 use crate::norm_bands::NormBand;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 #[derive(Clone, Copy)]
 pub(super) struct SearchTask<'a> {
@@ -21,26 +21,26 @@ pub(super) struct SearchTask<'a> {
 }
 
 /// Like [`NodeFilter::retain_nodes`].
-type SharedFilter<'a> = &'a dyn Fn(&mut Vec<NodeId>);
+type SharedFilter<'a> = &'a dyn Fn(&mut Vec<SlotIndex>);
 
 impl SearchTask<'_> {
     /// Lists the live nodes that the query does not exclude.
     pub fn list_live_nodes(&self) -> impl Iterator<Item = u32> + Clone {
         let (rows, excluded) = (self.rows, self.query.excluded);
         (0..self.view.header.counts.slot_count)
-            .filter(move |&node| rows.is_live(node) && Some(NodeId(node)) != excluded)
+            .filter(move |&node| rows.is_live(node) && Some(SlotIndex(node)) != excluded)
     }
 }
 
 /// Accepts the live nodes that the filter accepts. Links lead to no free slot.
 impl NodeFilter for SearchTask<'_> {
     #[inline(always)]
-    fn prefetch_node(&self, node: NodeId) {
+    fn prefetch_node(&self, node: SlotIndex) {
         self.rows.prefetch_state(node.0);
     }
 
     #[inline(always)]
-    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
+    fn retain_nodes(&mut self, nodes: &mut Vec<SlotIndex>) {
         if let Some(retain_matches) = self.filter.filter(|_| !nodes.is_empty()) {
             retain_matches(nodes);
         }
@@ -54,7 +54,7 @@ impl NodeFilter for SearchTask<'_> {
 #[derive(Default)]
 pub(super) struct MergeBuffers {
     neighbors: Vec<Neighbor>,
-    nodes: Vec<NodeId>,
+    nodes: Vec<SlotIndex>,
 }
 
 pub(super) struct Results<'a> {
@@ -83,7 +83,7 @@ impl Results<'_> {
                     .is_err()
         };
         let measured = measured.map(|(node, distance)| Neighbor {
-            node: NodeId(node),
+            node: SlotIndex(node),
             distance,
         });
         let MergeBuffers { neighbors, nodes } = &mut *self.buffers;

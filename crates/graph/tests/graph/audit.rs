@@ -2,7 +2,7 @@
 
 use crate::harness::{Generator, Table, Vector, create_options};
 use vecgraft_graph::{Graph, SlotState};
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 const DIMENSION: u32 = 64;
 const CORPUS_COUNT: usize = 12_000;
@@ -27,7 +27,7 @@ fn generate_groups(generator: &mut Generator, group_count: usize, size: usize) -
 fn check_own_searches(label: &str, table: &Table) {
     table.check_invariants();
     let nodes = table.list_live_nodes();
-    let is_missed = |node: &&NodeId| {
+    let is_missed = |node: &&SlotIndex| {
         let bytes = table.vectors.0.read().unwrap()[node.to_index()].clone();
         let vector: Vector = bytemuck::pod_collect_to_vec(&bytes);
         table.search_nodes(&vector, 10)[0] != **node

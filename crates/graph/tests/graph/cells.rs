@@ -7,7 +7,7 @@ use vecgraft_graph::{
     CellMembers, FilterSize, Graph, HistoryBytes, MatchSource, Neighbor, NodeFilter, PinnedGraph,
     SearchQuery, SearchScratch,
 };
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 const DIMENSION: usize = 64;
 const NODE_COUNT: usize = 40_000;
@@ -16,13 +16,13 @@ const RESULT_COUNT: usize = 10;
 
 struct Source<'a> {
     /// Sorted.
-    matches: &'a [NodeId],
+    matches: &'a [SlotIndex],
     /// Without them a search lists the matches once it has measured enough other nodes.
     has_sketches: bool,
 }
 
 impl NodeFilter for Source<'_> {
-    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
+    fn retain_nodes(&mut self, nodes: &mut Vec<SlotIndex>) {
         nodes.retain(|node| self.matches.binary_search(node).is_ok());
     }
 }
@@ -32,7 +32,7 @@ impl MatchSource for Source<'_> {
         for (&page, mask) in pages.iter().zip(masks).filter(|_| self.has_sketches) {
             let is_match = |&index: &usize| {
                 (members.find_node(page as usize * 64 + index))
-                    .is_some_and(|node| self.matches.binary_search(&NodeId(node)).is_ok())
+                    .is_some_and(|node| self.matches.binary_search(&SlotIndex(node)).is_ok())
             };
             *mask = (0..64).filter(is_match).map(|index| 1 << index).sum();
         }
@@ -40,7 +40,7 @@ impl MatchSource for Source<'_> {
 
     fn append_changed_matches(&mut self, _: &mut Vec<u32>) {}
 
-    fn visit_matches(&mut self, visit: &mut dyn FnMut(&[NodeId])) {
+    fn visit_matches(&mut self, visit: &mut dyn FnMut(&[SlotIndex])) {
         visit(self.matches);
     }
 
@@ -65,7 +65,7 @@ fn search_cells(
     };
     let query = SearchQuery {
         pinned,
-        slack: 0.26,
+        distance_margin: 0.26,
         ..create_query(vector, RESULT_COUNT, 64)
     };
     let (graph, scratch) = (

@@ -4,7 +4,7 @@
 use crate::harness::{Generator, Table, Vector, create_options};
 use rand::RngExt;
 use rayon::prelude::*;
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 const DIMENSION: usize = 64;
 const TOPIC_COUNT: usize = 40;
@@ -55,9 +55,9 @@ impl TopicGenerator {
 fn search_links(
     table: &Table,
     distances: &[f32],
-    start: NodeId,
+    start: SlotIndex,
     width: usize,
-) -> (Vec<(f32, NodeId, bool)>, usize) {
+) -> (Vec<(f32, SlotIndex, bool)>, usize) {
     let mut beam = vec![(distances[start.to_index()], start, false)];
     let (mut visited_flags, mut count) = (vec![false; distances.len()], 0);
     visited_flags[start.to_index()] = true;
@@ -80,7 +80,7 @@ fn search_links(
 fn measure_distance_count(table: &Table, queries: &[Vector]) -> f64 {
     let live_nodes = table.list_live_nodes();
     let measure_slots = |query: &Vector| {
-        let slots = Vec::from_iter((0..table.graph.get_counts().slot_count).map(NodeId));
+        let slots = Vec::from_iter((0..table.graph.get_counts().slot_count).map(SlotIndex));
         let (ranked, mut distances) = (table.rank_exactly(query, &slots), vec![0.0; slots.len()]);
         (ranked.iter()).for_each(|other| distances[other.node.to_index()] = other.distance);
         let mut live_ranked =
@@ -117,7 +117,7 @@ fn bound_the_distances_of_a_search_before_and_after_churn() {
     let queries = generator.generate_vectors(QUERY_COUNT, 0.8);
     let fresh_count = measure_distance_count(&table, &queries);
     for _ in 0..TURNOVER_COUNT * VECTOR_COUNT / BATCH_SIZE {
-        let deletes: Vec<NodeId> = (0..BATCH_SIZE)
+        let deletes: Vec<SlotIndex> = (0..BATCH_SIZE)
             .map(|_| nodes.swap_remove(generator.common.rng.random_range(0..nodes.len())))
             .collect();
         let record = table.write_batch(&generator.generate_vectors(BATCH_SIZE, 0.5), &deletes);

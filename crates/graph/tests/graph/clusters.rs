@@ -2,7 +2,7 @@
 
 use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use vecgraft_graph::{Graph, Neighbor, SearchQuery, SearchScratch};
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 const DIMENSION: usize = 32;
 
@@ -26,7 +26,7 @@ fn generate_members(
 
 fn search_with_default_effort(table: &Table, vector: &[f32]) -> Vec<Neighbor> {
     let query = SearchQuery {
-        slack: 0.26,
+        distance_margin: 0.26,
         ..create_query(vector, 10, 64)
     };
     let scratch = &mut SearchScratch::default();
@@ -65,7 +65,7 @@ fn keep_the_links_between_clusters_when_half_of_them_are_deleted() {
         &generate_members(&mut generator, &centers, 24_000, 0.7),
         1000,
     );
-    let get_cluster = |node: NodeId| node.to_index() % CLUSTER_COUNT;
+    let get_cluster = |node: SlotIndex| node.to_index() % CLUSTER_COUNT;
     nodes.retain(|&node| get_cluster(node) < CLUSTER_COUNT / 2);
     for deletes in nodes.chunks(1000) {
         table.write_batch(&[], deletes);
@@ -73,7 +73,7 @@ fn keep_the_links_between_clusters_when_half_of_them_are_deleted() {
     table.finish_pending_work();
     let live_nodes = table.list_live_nodes();
     let count_long_links = |graph: &Graph| -> usize {
-        let count_links = |&node: &NodeId| {
+        let count_links = |&node: &SlotIndex| {
             let targets = graph.list_linked_nodes(node);
             (targets.filter(|&target| get_cluster(target) != get_cluster(node))).count()
         };

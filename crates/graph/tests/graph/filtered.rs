@@ -2,7 +2,7 @@
 
 use crate::harness::{Generator, Table, create_options, create_query};
 use vecgraft_graph::{SearchQuery, SearchScratch};
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 const DIMENSION: u32 = 64;
 const QUERY_COUNT: usize = 40;
@@ -11,7 +11,7 @@ const RESULT_COUNT: usize = 10;
 /// Clusters on a line. The queries lie in a cluster at position 0.
 struct Clusters {
     table: Table,
-    nodes: Vec<Vec<NodeId>>,
+    nodes: Vec<Vec<SlotIndex>>,
     queries: Vec<Vec<f32>>,
 }
 
@@ -40,12 +40,12 @@ impl Clusters {
 
     /// Returns the recall and the distance count of each search. The recall is `None` if the search
     /// stopped without a result. `matches` are sorted.
-    fn search_matches(&self, matches: &[NodeId], budget: usize) -> Vec<(Option<f64>, usize)> {
+    fn search_matches(&self, matches: &[SlotIndex], budget: usize) -> Vec<(Option<f64>, usize)> {
         let (table, scratch) = (&self.table, &mut SearchScratch::default());
         let search_vector = |vector: &Vec<f32>| {
             let expected = &table.rank_exactly(vector, matches)[..RESULT_COUNT];
             let query = SearchQuery {
-                slack: 0.25,
+                distance_margin: 0.25,
                 ..create_query(vector, RESULT_COUNT, 32)
             };
             let filter = &mut |node| matches.binary_search(&node).is_ok();

@@ -4,7 +4,7 @@ use crate::harness::{Generator, Record, Table, Vectors, create_options};
 use rand::seq::IndexedRandom;
 use std::sync::Arc;
 use vecgraft_graph::{FineDistances, Graph, HistoryBytes, PinnedGraph};
-use vecgraft_model::{Compression, Metric, NodeId, VectorOptions};
+use vecgraft_model::{Compression, Metric, SlotIndex, VectorOptions};
 
 const DIMENSION: u32 = 192;
 const QUERY: [f32; DIMENSION as usize] = [0.1; _];
@@ -126,7 +126,7 @@ fn keep_the_distances_of_a_pinned_version_while_slots_are_recoded_and_reused() {
         follower.publish_version();
     }
     assert!(reused_count > 100, "reused_count is {reused_count}");
-    let is_recoded = |(_, nodes, expected): &(_, Vec<NodeId>, Vec<Option<f32>>)| {
+    let is_recoded = |(_, nodes, expected): &(_, Vec<SlotIndex>, Vec<Option<f32>>)| {
         let later_distances = create_distances(&follower).measure_nodes(nodes);
         (later_distances.iter().zip(expected))
             .filter(|(later, old)| later == old)
@@ -174,7 +174,10 @@ fn report_a_damaged_or_misplaced_fine_code() {
         graph.import_codes(false, 7..8, &damaged).unwrap();
         let error = graph.verify_codes().unwrap_err().to_string();
         assert!(error.contains("fine code of slot 7"), "{error}");
-        assert_eq!(create_distances(graph).measure_nodes(&[NodeId(7)]), [None]);
+        assert_eq!(
+            create_distances(graph).measure_nodes(&[SlotIndex(7)]),
+            [None]
+        );
     }
     graph.import_codes(false, 7..8, own).unwrap();
     graph.verify_codes().unwrap();

@@ -15,7 +15,7 @@ const MIN_BUDGET: u32 = 512;
 
 fn create_budgeted_query(vector: &[f32], budget: u32) -> SearchQuery<'_> {
     SearchQuery {
-        slack: 0.26,
+        distance_margin: 0.26,
         budget,
         escalation_budget: budget,
         ..create_query(vector, 10, 64)

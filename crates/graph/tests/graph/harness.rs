@@ -8,7 +8,9 @@ use vecgraft_distance::ExactQuery;
 use vecgraft_graph::{
     Graph, Neighbor, PlanRequest, SearchQuery, SearchScratch, SlotState, VectorSource,
 };
-use vecgraft_model::{ElementType, Metric, NodeId, VectorAlgorithm, VectorFormat, VectorOptions};
+use vecgraft_model::{
+    ElementType, Metric, SlotIndex, VectorAlgorithm, VectorFormat, VectorOptions,
+};
 
 pub type Vector = Vec<f32>;
 
@@ -32,7 +34,7 @@ pub fn create_options(dimension: u32, metric: Metric) -> VectorOptions {
 pub struct Vectors(pub RwLock<Vec<Vec<u8>>>);
 
 impl VectorSource for Vectors {
-    fn read_vector<'a>(&'a self, node: NodeId, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    fn read_vector<'a>(&'a self, node: SlotIndex, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         buffer.clone_from(&self.0.read().unwrap()[node.to_index()]);
         buffer
     }
@@ -41,8 +43,8 @@ impl VectorSource for Vectors {
 /// One planned batch, as a log would hold it.
 #[derive(Default)]
 pub struct Record {
-    pub inserts: Vec<(NodeId, Vec<u8>)>,
-    pub deletes: Vec<NodeId>,
+    pub inserts: Vec<(SlotIndex, Vec<u8>)>,
+    pub deletes: Vec<SlotIndex>,
     pub delta: Vec<u8>,
 }
 
@@ -70,7 +72,7 @@ impl Table {
         self.store_vectors(record, Graph::set_codes);
     }
 
-    fn store_vectors(&self, record: &Record, set_code: fn(&Graph, NodeId, &[u8])) {
+    fn store_vectors(&self, record: &Record, set_code: fn(&Graph, SlotIndex, &[u8])) {
         for (node, vector) in &record.inserts {
             let mut vectors = self.vectors.0.write().unwrap();
             let slot_count = vectors.len().max(node.to_index() + 1);
@@ -109,7 +111,7 @@ impl Table {
     }
 
     /// Returns a record without a delta that puts `inserts` into free slots.
-    pub fn create_record(&self, inserts: &[Vector], deletes: &[NodeId]) -> Record {
+    pub fn create_record(&self, inserts: &[Vector], deletes: &[SlotIndex]) -> Record {
         let vectors = inserts
             .iter()
             .map(|vector| bytemuck::cast_slice(vector).to_vec());
@@ -120,13 +122,13 @@ impl Table {
         }
     }
 
-    pub fn write_batch(&self, inserts: &[Vector], deletes: &[NodeId]) -> Record {
+    pub fn write_batch(&self, inserts: &[Vector], deletes: &[SlotIndex]) -> Record {
         let mut record = self.create_record(inserts, deletes);
         record.delta = self.plan_and_apply(&record);
         record
     }
 
-    pub fn insert_vectors(&self, vectors: &[Vector], batch_size: usize) -> Vec<NodeId> {
+    pub fn insert_vectors(&self, vectors: &[Vector], batch_size: usize) -> Vec<SlotIndex> {
         let records = vectors
             .chunks(batch_size)
             .map(|batch| self.write_batch(batch, &[]));
@@ -142,8 +144,8 @@ impl Table {
         }
     }
 
-    pub fn list_live_nodes(&self) -> Vec<NodeId> {
-        let nodes = (0..self.graph.get_counts().slot_count).map(NodeId);
+    pub fn list_live_nodes(&self) -> Vec<SlotIndex> {
+        let nodes = (0..self.graph.get_counts().slot_count).map(SlotIndex);
         nodes
             .filter(|&node| self.graph.get_state(node) == SlotState::Live)
             .collect()
@@ -169,7 +171,7 @@ impl Table {
             .to_vec()
     }
 
-    pub fn search_nodes(&self, vector: &[f32], result_count: usize) -> Vec<NodeId> {
+    pub fn search_nodes(&self, vector: &[f32], result_count: usize) -> Vec<SlotIndex> {
         self.search_neighbors(vector, result_count, 10)
             .iter()
             .map(|neighbor| neighbor.node)
@@ -177,7 +179,7 @@ impl Table {
     }
 
     /// Returns `nodes` with their exact distances, nearest first.
-    pub fn rank_exactly(&self, vector: &[f32], nodes: &[NodeId]) -> Vec<Neighbor> {
+    pub fn rank_exactly(&self, vector: &[f32], nodes: &[SlotIndex]) -> Vec<Neighbor> {
         let mut query = ExactQuery::default();
         query.set_vector(
             self.options.metric,
@@ -185,7 +187,7 @@ impl Table {
             bytemuck::cast_slice(vector),
         );
         let vectors = self.vectors.0.read().unwrap();
-        let measure = |&node: &NodeId| Neighbor {
+        let measure = |&node: &SlotIndex| Neighbor {
             node,
             distance: query.compute_distance(&vectors[node.to_index()]),
         };

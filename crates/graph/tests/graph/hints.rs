@@ -5,7 +5,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use std::collections::VecDeque;
 use vecgraft_graph::{NeighborHint, PendingDeltas, PlanRequest};
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 /// With codes, and too small for codes.
 const DIMENSIONS: [u32; 2] = [48, 16];
@@ -69,7 +69,7 @@ fn keep_the_invariants_with_hints_older_than_deletes_slot_reuse_and_a_reset() {
                 110 => live_nodes.len(),
                 _ => live_nodes.len() / 25,
             };
-            let deletes: Vec<NodeId> = (live_nodes.sample(&mut generator.rng, delete_count))
+            let deletes: Vec<SlotIndex> = (live_nodes.sample(&mut generator.rng, delete_count))
                 .copied()
                 .collect();
             let batch = batches.remove(generator.rng.random_range(0..batches.len()));

@@ -4,7 +4,7 @@
 use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use rand::RngExt;
 use vecgraft_graph::{Graph, SearchQuery, SearchScratch};
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 const PRODUCT_COUNT: usize = 800;
 const VECTOR_COUNT: usize = 12_000;
@@ -63,7 +63,7 @@ impl Catalog {
     /// Checks the links among the listings, and the recall with and without the placeholders.
     fn check_table(&mut self, label: &str, table: &Table, is_placeholder: Pattern) {
         table.check_invariants();
-        let is_listing = |node: &NodeId| !is_placeholder(node.to_index());
+        let is_listing = |node: &SlotIndex| !is_placeholder(node.to_index());
         let all_nodes = table.list_live_nodes();
         let listings = Vec::from_iter(all_nodes.iter().copied().filter(is_listing));
         let links = (listings.iter()).flat_map(|&node| table.graph.list_linked_nodes(node));
@@ -74,7 +74,7 @@ impl Catalog {
         for _ in 0..QUERY_COUNT {
             let vector = self.generate_listing();
             let query = SearchQuery {
-                slack: 0.26,
+                distance_margin: 0.26,
                 ..create_query(&vector, 10, 64)
             };
             let (graph, vectors) = (&table.graph, &table.vectors);
@@ -168,7 +168,7 @@ fn find_a_product_beside_a_large_loose_cluster() {
         let pairs = catalog.generate_listing().into_iter().zip(&popular_center);
         let vector = Vec::from_iter(pairs.map(|(rare, popular)| 0.56 * rare + 0.44 * popular));
         let query = SearchQuery {
-            slack: 0.26,
+            distance_margin: 0.26,
             ..create_query(&vector, 10, 64)
         };
         let scratch = &mut SearchScratch::default();
@@ -187,7 +187,7 @@ fn keep_links_and_recall_after_the_placeholders_are_deleted() {
     let is_placeholder = |index| index % 8 == 0;
     let mut catalog = Catalog::new(128, 0.0);
     let table = catalog.create_table(Metric::L2, 0.0, is_placeholder);
-    let placeholders = (0..VECTOR_COUNT as u32).step_by(8).map(NodeId);
+    let placeholders = (0..VECTOR_COUNT as u32).step_by(8).map(SlotIndex);
     table.write_batch(&[], &Vec::from_iter(placeholders));
     catalog.check_table("before the repair", &table, is_placeholder);
     table.finish_pending_work();
@@ -248,7 +248,7 @@ fn keep_the_recall_of_inner_products_when_most_entry_points_are_placeholders() {
     for _ in 0..QUERY_COUNT {
         let vector = generate_vector(5.0);
         let query = SearchQuery {
-            slack: 0.26,
+            distance_margin: 0.26,
             ..create_query(&vector, 10, 32)
         };
         let max_distance = table.rank_exactly(&vector, &nodes)[9].distance;
@@ -267,7 +267,7 @@ fn read_few_vectors_when_the_results_are_among_thousands_of_equal_ones() {
     let table = catalog.create_table(Metric::L2, 0.0, |index| index % 3 == 0);
     let vector = Vec::from_iter(catalog.generate_listing().iter().map(|value| 0.3 * value));
     let query = SearchQuery {
-        slack: 0.26,
+        distance_margin: 0.26,
         ..create_query(&vector, 10, 64)
     };
     let scratch = &mut SearchScratch::default();

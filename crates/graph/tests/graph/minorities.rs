@@ -3,7 +3,7 @@
 use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use rayon::prelude::*;
 use vecgraft_graph::{Neighbor, PlanRequest, SearchQuery, SearchScratch, Training};
-use vecgraft_model::{ElementType, Metric, NodeId};
+use vecgraft_model::{ElementType, Metric, SlotIndex};
 
 const DIMENSION: usize = 384;
 const MAJORITY_COUNT: usize = 6000;
@@ -76,9 +76,9 @@ fn pack_bfloat16(vector: &Vector) -> Vector {
         .collect()
 }
 
-fn create_slack_query(vector: &[f32]) -> SearchQuery<'_> {
+fn create_distance_margin_query(vector: &[f32]) -> SearchQuery<'_> {
     SearchQuery {
-        slack: 0.15,
+        distance_margin: 0.15,
         ..create_query(vector, 10, 32)
     }
 }
@@ -86,7 +86,7 @@ fn create_slack_query(vector: &[f32]) -> SearchQuery<'_> {
 struct Scenario {
     label: String,
     table: Table,
-    minority_nodes: Vec<NodeId>,
+    minority_nodes: Vec<SlotIndex>,
     minority_queries: Vec<Vector>,
     majority_queries: Vec<Vector>,
 }
@@ -135,11 +135,11 @@ impl Scenario {
     }
 
     /// Searches the whole graph, or scans `scanned_nodes`.
-    fn run_queries(&self, queries: &[Vector], scanned_nodes: Option<&[NodeId]>) -> Outcome {
+    fn run_queries(&self, queries: &[Vector], scanned_nodes: Option<&[SlotIndex]>) -> Outcome {
         let Table { graph, vectors, .. } = &self.table;
         let live_nodes = self.table.list_live_nodes();
         let run_query = |vector: &Vector| {
-            let query = create_slack_query(vector);
+            let query = create_distance_margin_query(vector);
             let expected = (self.table).rank_exactly(vector, scanned_nodes.unwrap_or(&live_nodes));
             let is_hit = |neighbor: &&Neighbor| neighbor.distance <= expected[9].distance;
             let mut scratch = SearchScratch::default();
@@ -253,7 +253,7 @@ fn give_the_same_results_in_two_steps_without_a_vector_source() {
         .iter()
         .chain(&scenario.minority_queries)
     {
-        let query = create_slack_query(vector);
+        let query = create_distance_margin_query(vector);
         let expected = (table.graph.search(query, &table.vectors, &mut scratch)).to_vec();
         let costs = scratch.get_costs();
         let ranking = table.graph.select_candidates(query, &mut scratch).unwrap();

@@ -4,7 +4,7 @@ use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
 use vecgraft_graph::{Graph, SearchMethod, SearchQuery, SearchScratch};
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 const DIMENSION: usize = 64;
 const QUERY_COUNT: usize = 50;
@@ -28,12 +28,12 @@ fn create_table(vectors: &[Vector]) -> Table {
 fn check_searches(label: &str, table: &Table, queries: &[Vector]) {
     let (graph, vectors) = (&table.graph, &table.vectors);
     for is_filtered in [false, true] {
-        let is_match = |node: NodeId| !is_filtered || !node.0.is_multiple_of(10);
+        let is_match = |node: SlotIndex| !is_filtered || !node.0.is_multiple_of(10);
         let mut matches = table.list_live_nodes();
         matches.retain(|&node| is_match(node));
         let run_query = |vector: &Vector| {
             let query = SearchQuery {
-                slack: 0.26,
+                distance_margin: 0.26,
                 ..create_query(vector, 10, 64)
             };
             let scratch = &mut SearchScratch::default();

@@ -5,7 +5,7 @@ use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use std::collections::VecDeque;
 use vecgraft_graph::{PendingDeltas, PlanRequest, VectorSource};
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 const MAX_PENDING_COUNT: usize = 8;
 
@@ -16,7 +16,7 @@ struct PlannedVectors<'a> {
 }
 
 impl VectorSource for PlannedVectors<'_> {
-    fn read_vector<'a>(&'a self, node: NodeId, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    fn read_vector<'a>(&'a self, node: SlotIndex, buffer: &'a mut Vec<u8>) -> &'a [u8] {
         let mut inserts = self.records.iter().flat_map(|record| &record.inserts);
         match inserts.rfind(|insert| insert.0 == node) {
             Some((_, vector)) => vector,
@@ -57,14 +57,14 @@ fn run_churn(dimension: u32, metric: Metric, live_count: usize, max_write_count:
         let deletes: Vec<_> = live_nodes.sample(rng, delete_count).copied().collect();
         let planned_graph = primary.graph.after(&pending);
         assert_eq!(planned_graph.get_digest(), reference.graph.get_digest());
-        let inserts: Vec<(NodeId, &[u8])> = (planned_graph.list_free_slots())
+        let inserts: Vec<(SlotIndex, &[u8])> = (planned_graph.list_free_slots())
             .zip(
                 new_vectors
                     .iter()
                     .map(|vector| bytemuck::cast_slice(vector)),
             )
             .collect();
-        let find_hint = |&(_, vector): &(NodeId, &[u8])| {
+        let find_hint = |&(_, vector): &(SlotIndex, &[u8])| {
             (rng.random_bool(0.8))
                 .then(|| primary.graph.find_neighbor_hint(vector, &primary.vectors))?
         };

@@ -4,7 +4,7 @@ use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use vecgraft_graph::SearchScratch;
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 const VECTOR_COUNT: usize = 6000;
 const QUERY_COUNT: usize = 50;
@@ -162,7 +162,7 @@ fn keep_the_recall_and_the_size_under_churn_with_drift() {
             generator = Generator::new(200, round);
         }
         let count = generator.rng.random_range(1..VECTOR_COUNT / 50);
-        let deletes: Vec<NodeId> = table
+        let deletes: Vec<SlotIndex> = table
             .list_live_nodes()
             .sample(&mut generator.rng, count)
             .copied()

@@ -6,7 +6,7 @@ use rand::seq::IndexedRandom;
 use std::sync::RwLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use vecgraft_graph::{Graph, GraphError};
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 const DIMENSION: u32 = 48;
 
@@ -22,7 +22,7 @@ fn write_random_batch(
 ) -> Record {
     let insert_count = generator.rng.random_range(1..=max_insert_count);
     let delete_count = generator.rng.random_range(0..=max_delete_count);
-    let deletes: Vec<NodeId> = table
+    let deletes: Vec<SlotIndex> = table
         .list_live_nodes()
         .sample(&mut generator.rng, delete_count)
         .copied()
@@ -74,7 +74,7 @@ fn make_a_torn_copy_exact_by_redo() {
             replica.graph.import_rows(slots.clone(), &bytes).unwrap();
             let vectors = primary.vectors.0.read().unwrap();
             let inserts = slots
-                .map(|node| (NodeId(node), vectors[node as usize].clone()))
+                .map(|node| (SlotIndex(node), vectors[node as usize].clone()))
                 .collect();
             replica.load_vectors(&Record {
                 inserts,
@@ -196,7 +196,7 @@ fn reject_a_truncated_or_misplaced_delta() {
                 .is_err()
         );
     }
-    let second_delta = primary.write_batch(&[], &[NodeId(0)]).delta;
+    let second_delta = primary.write_batch(&[], &[SlotIndex(0)]).delta;
     let result = create_table().graph.apply(&second_delta, &primary.vectors);
     assert!(matches!(result, Err(GraphError::Diverged { .. })));
 }

@@ -1,7 +1,7 @@
 //! Freeing slots and finding them again take a bounded time in each batch, wherever they lie.
 
 use crate::harness::{Generator, Table, create_options};
-use vecgraft_model::{Metric, NodeId, VectorAlgorithm, VectorOptions};
+use vecgraft_model::{Metric, SlotIndex, VectorAlgorithm, VectorOptions};
 
 #[test]
 fn free_a_long_run_of_dead_slots_in_short_steps() {
@@ -30,8 +30,8 @@ fn reach_free_slots_behind_a_long_run_of_used_ones() {
     table.insert_vectors(&vec![vec![0.0]; SLOT_COUNT as usize], 1 << 16);
     table.write_batch(
         &[],
-        &Vec::from_iter((FIRST_FREE_SLOT..SLOT_COUNT).map(NodeId)),
+        &Vec::from_iter((FIRST_FREE_SLOT..SLOT_COUNT).map(SlotIndex)),
     );
-    let expected_nodes = [SLOT_COUNT, FIRST_FREE_SLOT, FIRST_FREE_SLOT + 1].map(NodeId);
+    let expected_nodes = [SLOT_COUNT, FIRST_FREE_SLOT, FIRST_FREE_SLOT + 1].map(SlotIndex);
     assert_eq!(table.insert_vectors(&vec![vec![0.0]; 3], 1), expected_nodes);
 }

@@ -2,7 +2,7 @@
 
 use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use vecgraft_graph::{GraphError, PlanRequest, SearchQuery, SearchScratch};
-use vecgraft_model::{Metric, NodeId, VectorAlgorithm, VectorOptions};
+use vecgraft_model::{Metric, SlotIndex, VectorAlgorithm, VectorOptions};
 
 const BATCH_SIZES: [usize; 3] = [1, 37, 4096];
 
@@ -56,7 +56,7 @@ fn start_again_after_everything_is_deleted() {
             table.check_invariants();
         }
         let record = table.write_batch(&generate_line()[..5], &table.list_live_nodes());
-        let expected: Vec<NodeId> = record.inserts.iter().map(|insert| insert.0).collect();
+        let expected: Vec<SlotIndex> = record.inserts.iter().map(|insert| insert.0).collect();
         assert_eq!(table.search_nodes(&[0.0, 0.0], 10), expected);
         table.check_invariants();
     }
@@ -84,7 +84,7 @@ fn escape_and_enumerate_thousands_of_equal_vectors() {
                 "batch_size {batch_size}"
             );
         }
-        let (kept, deleted): (Vec<NodeId>, Vec<NodeId>) =
+        let (kept, deleted): (Vec<SlotIndex>, Vec<SlotIndex>) =
             copies.iter().partition(|node| node.0 % 400 == 7);
         for nodes in deleted.chunks(8 * batch_size) {
             table.write_batch(&[], nodes);
@@ -142,8 +142,9 @@ fn match_exact_search_with_filters_and_scans() {
             .iter()
             .zip([1, 3, 50, 1000].repeat(2))
         {
-            let filter = &mut |node: NodeId| node.0.is_multiple_of(modulus);
-            let matches: Vec<NodeId> = nodes.iter().copied().filter(|&node| filter(node)).collect();
+            let filter = &mut |node: SlotIndex| node.0.is_multiple_of(modulus);
+            let matches: Vec<SlotIndex> =
+                nodes.iter().copied().filter(|&node| filter(node)).collect();
             let mut expected = table.rank_exactly(
                 vector,
                 &matches[matches.partition_point(|node| node.0 < 100)..],
@@ -176,11 +177,11 @@ fn reject_requests_for_slots_in_the_wrong_state() {
             ..PlanRequest::default()
         },
         PlanRequest {
-            inserts: &[(NodeId(3), vector), (NodeId(3), vector)],
+            inserts: &[(SlotIndex(3), vector), (SlotIndex(3), vector)],
             ..PlanRequest::default()
         },
         PlanRequest {
-            deletes: &[NodeId(3)],
+            deletes: &[SlotIndex(3)],
             ..PlanRequest::default()
         },
         PlanRequest {

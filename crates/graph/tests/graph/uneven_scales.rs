@@ -4,7 +4,7 @@ use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
 use vecgraft_graph::{Neighbor, SearchQuery, SearchScratch};
-use vecgraft_model::{Metric, NodeId};
+use vecgraft_model::{Metric, SlotIndex};
 
 const VECTOR_COUNT: usize = 16_000;
 const QUERY_COUNT: usize = 40;
@@ -36,13 +36,13 @@ fn check_methods(metric: Metric, vectors: &[Vector], queries: &[Vector]) {
     table.insert_vectors(vectors, 1000);
     table.finish_pending_work();
     let (graph, source, nodes) = (&table.graph, &table.vectors, table.list_live_nodes());
-    let is_even = |node: NodeId| node.0.is_multiple_of(2);
+    let is_even = |node: SlotIndex| node.0.is_multiple_of(2);
     let even_nodes = Vec::from_iter(nodes.iter().copied().filter(|&node| is_even(node)));
 
     let count_misses = |vector: &Vector| {
         let scratch = &mut SearchScratch::default();
         let query = SearchQuery {
-            slack: 0.26,
+            distance_margin: 0.26,
             ..create_query(vector, 10, 64)
         };
         let expected = &table.rank_exactly(vector, &nodes)[..10];
@@ -209,7 +209,7 @@ fn count_scans(metric: Metric, vectors: &[Vector], queries: &[Vector]) -> usize 
     let scratch = &mut SearchScratch::default();
     let is_scanned = |vector: &&Vector| {
         let query = SearchQuery {
-            slack: 0.26,
+            distance_margin: 0.26,
             ..create_query(vector, 10, 32)
         };
         table.graph.search(query, &table.vectors, scratch);

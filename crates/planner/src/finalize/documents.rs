@@ -63,7 +63,7 @@ impl EncodedChanges {
         self.digest_change += new_digest.wrapping_sub(old_digest);
         let old_references = (entry.stored.into_iter()).flat_map(Document::get_field_references);
         self.releases.extend(old_references.filter(|old| {
-            document.and_then(|new| new.find_node_id(old.table_id)) != Some(old.node_id)
+            document.and_then(|new| new.find_node_slot(old.table_id)) != Some(old.node_slot)
         }));
         let [old_slots, new_slots] = [entry.stored, document].map(|own| {
             own.map(Document::get_payload_references)

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::ptr;
-use vecgraft_model::{NodeId, TableId, Transaction};
+use vecgraft_model::{SlotIndex, TableId, Transaction};
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::decoded_document::DecodedDocument;
 use vecgraft_state::document::{ReferenceList, VectorReference};
@@ -31,13 +31,13 @@ pub(super) fn assign_slots<'t>(
     let mut insert_vector = |table_id, vector: &[u8]| {
         let index = find_plan_index(plans, table_id);
         let free_slots = free_slots[index].get_or_insert_with(|| plans[index].list_free_slots());
-        let node_id = (free_slots.next()).expect("a table must have fewer than 2^32 slots");
+        let node_slot = (free_slots.next()).expect("a table must have fewer than 2^32 slots");
         let value = written_values.get(&ptr::from_ref(vector)).copied();
         inserts[index].push((
-            node_id,
+            node_slot,
             value.map_or_else(|| vector.to_vec().into(), Cow::Borrowed),
         ));
-        node_id
+        node_slot
     };
     for (entry_index, entry) in overlay.entries.iter_mut().enumerate() {
         if let Some(document) = entry.current.as_mut().filter(|_| entry.is_written) {
@@ -56,7 +56,7 @@ fn set_references(
     document: &mut DecodedDocument,
     catalog: &Catalog,
     find_target: impl Fn(usize) -> Option<TableId>,
-    mut insert_vector: impl FnMut(TableId, &[u8]) -> NodeId,
+    mut insert_vector: impl FnMut(TableId, &[u8]) -> SlotIndex,
 ) {
     let indexes: SmallVec<[_; 4]> = (catalog.list_matching_indexes(document.key))
         .filter(|index| document.is_member(index.id))
@@ -72,7 +72,7 @@ fn set_references(
                 (field.value.as_deref()).expect("conform_document must have loaded the value");
             VectorReference {
                 table_id,
-                node_id: insert_vector(table_id, value),
+                node_slot: insert_vector(table_id, value),
             }
         };
         let mut references = ReferenceList::new();

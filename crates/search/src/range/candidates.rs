@@ -8,7 +8,7 @@ use crate::view::PartitionReader;
 use crate::{Interruption, Search};
 use std::ops::Range;
 use vecgraft_filter::{CompiledFilter, SEGMENT_ROW_COUNT, get_segment_index};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 pub(super) struct Candidates<'a> {
     clause: &'a VectorClause,
@@ -17,7 +17,7 @@ pub(super) struct Candidates<'a> {
     /// The slots of each segment that has not been listed.
     segments: std::vec::IntoIter<Range<u32>>,
     /// Those that have been listed but not taken.
-    nodes: Vec<NodeId>,
+    nodes: Vec<SlotIndex>,
 }
 
 impl<'a> Candidates<'a> {
@@ -51,7 +51,7 @@ impl<'a> Candidates<'a> {
         Ok(true)
     }
 
-    /// Replaces `context.node_ids` by up to `max_count` further candidates. Returns false if none is left.
+    /// Replaces `context.node_slots` by up to `max_count` further candidates. Returns false if none is left.
     pub fn take_batch(
         &mut self,
         search: &mut Search,
@@ -60,7 +60,7 @@ impl<'a> Candidates<'a> {
         while self.nodes.len() < max_count && self.list_segment(search)? {}
         let (start, batch) = (
             self.nodes.len().saturating_sub(max_count),
-            &mut search.context.node_ids,
+            &mut search.context.node_slots,
         );
         batch.clear();
         batch.extend(self.nodes.drain(start..));
@@ -74,7 +74,7 @@ impl<'a> Candidates<'a> {
         };
         let Some((filter, changes)) = &mut self.filter else {
             search.list_live_nodes(self.clause, slots);
-            self.nodes.extend_from_slice(&search.context.node_ids);
+            self.nodes.extend_from_slice(&search.context.node_slots);
             return Ok(true);
         };
         let reader = &mut PartitionReader::open_reader(search.store, search.plan, &[])?;
@@ -82,7 +82,7 @@ impl<'a> Candidates<'a> {
         let schema = (search.catalog, &*search.index.definition);
         let rows =
             changes.select_pinned_matches(search.undo, schema, filter, reader, segment_index)?;
-        self.nodes.extend(rows.iter().map(NodeId));
+        self.nodes.extend(rows.iter().map(SlotIndex));
         Ok(true)
     }
 }

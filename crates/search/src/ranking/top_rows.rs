@@ -1,6 +1,6 @@
 //! Keeps the rows with the highest scores.
 //!
-//! Of equal scores, nodes come first, by `NodeId`. The order of the other documents needs their keys,
+//! Of equal scores, nodes come first, by `SlotIndex`. The order of the other documents needs their keys,
 //! so all that tie with the last hit are kept. Stripes are ranges of the key hash, which limits those to
 //! one stripe.
 

@@ -2,7 +2,7 @@
 //! with the same result.
 
 use vecgraft_graph::FineDistances;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_state::Store;
 use vecgraft_state::pin::{ReadError, UndoReader};
 use vecgraft_state::table::Table;
@@ -14,13 +14,13 @@ pub(super) fn measure_fine_codes(
     store: &Store,
     undo: &mut UndoReader,
     (table, fine_distances): (&Table, &FineDistances),
-    node_ids: &[NodeId],
+    node_slots: &[SlotIndex],
     are_changed: bool,
     distances: &mut [f32],
 ) -> Result<(), ReadError> {
-    let mut row_distances = fine_distances.measure_nodes(node_ids);
+    let mut row_distances = fine_distances.measure_nodes(node_slots);
     if !fine_distances.is_pinned() {
-        let (overwritten_indexes, _) = undo.list_overwritten_slots(table.id, node_ids)?;
+        let (overwritten_indexes, _) = undo.list_overwritten_slots(table.id, node_slots)?;
         match are_changed {
             true => row_distances.fill(None),
             false => (overwritten_indexes.iter()).for_each(|&index| row_distances[index] = None),
@@ -32,7 +32,7 @@ pub(super) fn measure_fine_codes(
             Some(distance) => distances[index] = distance,
             None => {
                 missing_indexes.push(index);
-                missing_ids.push(node_ids[index]);
+                missing_ids.push(node_slots[index]);
             }
         }
     }

@@ -6,7 +6,7 @@
 use hashbrown::HashMap;
 use std::collections::BinaryHeap;
 use vecgraft_graph::Graph;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_state::pin::ReadError;
 
 /// A request is filled up to this many nodes, which take a holder as long as a few round trips.
@@ -18,9 +18,9 @@ const MAX_CACHED_COUNT: usize = 1 << 17;
 
 #[derive(Default)]
 pub(crate) struct Lookahead {
-    distances: HashMap<NodeId, f32>,
+    distances: HashMap<SlotIndex, f32>,
     /// Measured nodes whose neighbors were not requested yet, nearest first.
-    frontier: BinaryHeap<(i32, NodeId)>,
+    frontier: BinaryHeap<(i32, SlotIndex)>,
 }
 
 impl Lookahead {
@@ -29,8 +29,8 @@ impl Lookahead {
     pub fn measure_nodes(
         &mut self,
         graph: Option<&Graph>,
-        nodes: &[NodeId],
-        measure: impl FnOnce(&[NodeId]) -> Result<Vec<f32>, ReadError>,
+        nodes: &[SlotIndex],
+        measure: impl FnOnce(&[SlotIndex]) -> Result<Vec<f32>, ReadError>,
         mut visit: impl FnMut(usize, f32),
     ) -> Result<(), ReadError> {
         if self.distances.len() > MAX_CACHED_COUNT {
@@ -62,7 +62,7 @@ impl Lookahead {
         Ok(())
     }
 
-    fn add_if_unknown(&mut self, node: NodeId, request: &mut Vec<NodeId>) {
+    fn add_if_unknown(&mut self, node: SlotIndex, request: &mut Vec<SlotIndex>) {
         self.distances.entry(node).or_insert_with(|| {
             request.push(node);
             f32::INFINITY

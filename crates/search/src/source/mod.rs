@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 use vecgraft_distance::ExactQuery;
 use vecgraft_graph::VectorSource;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_state::Store;
 use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::holders::AbsentVectors;
@@ -20,14 +20,14 @@ use vecgraft_vectors::AlignedBuffer;
 /// More than an ordinary search measures at once, so that it allocates nothing.
 const INLINE_DISTANCE_COUNT: usize = 256;
 
-/// Sets one of `distances` for each of `node_ids`. `query` is that of `clause`.
+/// Sets one of `distances` for each of `node_slots`. `query` is that of `clause`.
 /// A distance is that at the pinned position, if the slot was live or dead there.
 pub(crate) fn measure_vectors(
     store: &Store,
     undo: &mut UndoReader,
     clause: &VectorClause,
     query: &ExactQuery,
-    node_ids: &[NodeId],
+    node_slots: &[SlotIndex],
     buffer: &mut AlignedBuffer,
     distances: &mut [f32],
 ) -> Result<(), ReadError> {
@@ -37,13 +37,13 @@ pub(crate) fn measure_vectors(
             store,
             undo,
             (table, fine_distances),
-            node_ids,
+            node_slots,
             false,
             distances,
         );
     }
-    measure_current_vectors(store, clause, query, node_ids, buffer, distances)?;
-    let (indexes, overwritten_ids) = undo.list_overwritten_slots(table.id, node_ids)?;
+    measure_current_vectors(store, clause, query, node_slots, buffer, distances)?;
+    let (indexes, overwritten_ids) = undo.list_overwritten_slots(table.id, node_slots)?;
     if !indexes.is_empty() {
         let absent =
             undo.visit_local_vectors(table, &overwritten_ids, buffer, |index, vector| {
@@ -62,7 +62,7 @@ pub(crate) fn measure_changed_vectors(
     undo: &mut UndoReader,
     clause: &VectorClause,
     query: &ExactQuery,
-    node_ids: &[NodeId],
+    node_slots: &[SlotIndex],
     buffer: &mut AlignedBuffer,
     distances: &mut [f32],
 ) -> Result<(), ReadError> {
@@ -72,12 +72,12 @@ pub(crate) fn measure_changed_vectors(
             store,
             undo,
             (table, fine_distances),
-            node_ids,
+            node_slots,
             true,
             distances,
         );
     }
-    let absent = undo.visit_local_vectors(table, node_ids, buffer, |index, vector| {
+    let absent = undo.visit_local_vectors(table, node_slots, buffer, |index, vector| {
         distances[index] = query.compute_distance(vector);
     })?;
     Ok(
@@ -92,18 +92,18 @@ fn measure_current_vectors(
     store: &Store,
     clause: &VectorClause,
     query: &ExactQuery,
-    node_ids: &[NodeId],
+    node_slots: &[SlotIndex],
     buffer: &mut AlignedBuffer,
     distances: &mut [f32],
 ) -> Result<(), ReadError> {
     let table = &*clause.table;
     if !table.has_absent_vectors() {
         let visit = |index: usize, distance| distances[index] = distance;
-        return Ok((table.vectors).measure_vectors(query, node_ids, buffer, visit)?);
+        return Ok((table.vectors).measure_vectors(query, node_slots, buffer, visit)?);
     }
     let mut absent = AbsentVectors::default();
-    let (local_indexes, local_ids): (Vec<usize>, Vec<NodeId>) = (node_ids.iter().enumerate())
-        .filter(|&(index, &node_id)| !absent.add_if_absent(table, index, node_id))
+    let (local_indexes, local_ids): (Vec<usize>, Vec<SlotIndex>) = (node_slots.iter().enumerate())
+        .filter(|&(index, &node_slot)| !absent.add_if_absent(table, index, node_slot))
         .unzip();
     (table.vectors).measure_vectors(query, &local_ids, buffer, |index, distance| {
         distances[local_indexes[index]] = distance;
@@ -151,7 +151,7 @@ impl<'a> ClauseSource<'a> {
     }
 
     /// Replaces `buffer` with the vectors of `nodes`, and gets the absent ones in one request.
-    fn copy_vectors(&self, nodes: &[NodeId], buffer: &mut Vec<u8>) {
+    fn copy_vectors(&self, nodes: &[SlotIndex], buffer: &mut Vec<u8>) {
         let table = &*self.clause.table;
         let vector_bytes = table.vectors.get_vector_bytes();
         buffer.resize(nodes.len() * vector_bytes, 0);
@@ -166,11 +166,11 @@ impl<'a> ClauseSource<'a> {
                 buffer[index * vector_bytes..][..vector_bytes].copy_from_slice(vector);
             };
             absent.fetch_vectors(self.store, table, &mut store_vector)?;
-            let (indexes, node_ids) = undo.list_overwritten_slots(table.id, nodes)?;
+            let (indexes, node_slots) = undo.list_overwritten_slots(table.id, nodes)?;
             if !indexes.is_empty() {
                 let store_old_vector = |index, vector: &[u8]| store_vector(indexes[index], vector);
                 let aligned = &mut AlignedBuffer::default();
-                undo.visit_vectors(self.store, table, &node_ids, aligned, store_old_vector)?;
+                undo.visit_vectors(self.store, table, &node_slots, aligned, store_old_vector)?;
             }
             Ok(())
         };
@@ -186,7 +186,7 @@ impl<'a> ClauseSource<'a> {
             undo, lookahead, ..
         }: &mut Reads,
         query: &ExactQuery,
-        nodes: &[NodeId],
+        nodes: &[SlotIndex],
         mut visit: impl FnMut(usize, f32),
     ) -> Result<(), ReadError> {
         check_cancellation()?;
@@ -200,7 +200,7 @@ impl<'a> ClauseSource<'a> {
             (distances.iter().enumerate()).for_each(|(index, &distance)| visit(index, distance));
             return Ok(());
         };
-        let measure = |nodes: &[NodeId]| {
+        let measure = |nodes: &[SlotIndex]| {
             let mut distances = vec![0.0; nodes.len()];
             measure_vectors(store, undo, clause, query, nodes, buffer, &mut distances)
                 .map(|()| distances)
@@ -211,14 +211,14 @@ impl<'a> ClauseSource<'a> {
 }
 
 impl VectorSource for ClauseSource<'_> {
-    fn read_vector<'b>(&'b self, node: NodeId, buffer: &'b mut Vec<u8>) -> &'b [u8] {
+    fn read_vector<'b>(&'b self, node: SlotIndex, buffer: &'b mut Vec<u8>) -> &'b [u8] {
         self.copy_vectors(&[node], buffer);
         buffer
     }
 
     fn visit_vectors(
         &self,
-        nodes: &[NodeId],
+        nodes: &[SlotIndex],
         buffer: &mut Vec<u8>,
         visit: &mut dyn FnMut(usize, &[u8]),
     ) {
@@ -234,7 +234,7 @@ impl VectorSource for ClauseSource<'_> {
     fn measure_vectors(
         &self,
         query: &ExactQuery,
-        nodes: &[NodeId],
+        nodes: &[SlotIndex],
         _buffer: &mut Vec<u8>,
         visit: &mut dyn FnMut(usize, f32),
     ) {

@@ -14,7 +14,7 @@ use hashbrown::{HashMap, HashSet};
 use std::num::Wrapping;
 use std::sync::Arc;
 use vecgraft_graph::SlotState;
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_vectors::StorageConfig;
 
 /// A read examines every change that is applied while it runs.
@@ -66,20 +66,20 @@ impl State {
     fn can_merge_change(
         &self,
         change: &TableChange,
-        inserted_slots: &mut HashSet<(TableId, NodeId)>,
+        inserted_slots: &mut HashSet<(TableId, SlotIndex)>,
     ) -> bool {
         let Some(table) = self.find_table(change.table_id) else {
             return change.inserts.is_empty();
         };
         let graph = table.graph.load_full();
-        let is_free = |node_id| match &graph {
-            Some(graph) => graph.get_state(node_id) == SlotState::Free,
-            None => table.get_label(node_id).is_none(),
+        let is_free = |node_slot| match &graph {
+            Some(graph) => graph.get_state(node_slot) == SlotState::Free,
+            None => table.get_label(node_slot).is_none(),
         };
         (change.graph_delta.is_empty()
             || (graph.as_ref()).is_none_or(|graph| graph.can_merge_delta(change.graph_delta)))
-            && change.inserts.iter().all(|&(node_id, _)| {
-                is_free(node_id) && inserted_slots.insert((change.table_id, node_id))
+            && change.inserts.iter().all(|&(node_slot, _)| {
+                is_free(node_slot) && inserted_slots.insert((change.table_id, node_slot))
             })
     }
 
@@ -105,8 +105,8 @@ impl State {
             for change in &record.table_changes {
                 let table = self.find_table(change.table_id);
                 let is_used =
-                    |slot: &NodeId| table.is_none_or(|own| own.get_label(*slot).is_some());
-                if let Some(NodeId(slot)) = change.iterate_cleared_slots().find(is_used) {
+                    |slot: &SlotIndex| table.is_none_or(|own| own.get_label(*slot).is_some());
+                if let Some(SlotIndex(slot)) = change.iterate_cleared_slots().find(is_used) {
                     return Err(malformed(format!(
                         "it clears slot {slot}, to which a document refers"
                     )));

@@ -2,7 +2,7 @@
 
 use super::{EffortLevels, QuerySketch};
 use serde::{Deserialize, Serialize};
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The values of K at which recall is measured.
@@ -72,7 +72,7 @@ pub struct FarQueries {
 pub struct FrequentQuery {
     pub vector_hash: u64,
     /// Sorted and distinct. Their slots may have been freed or reused since.
-    pub missed_nodes: Vec<NodeId>,
+    pub missed_nodes: Vec<SlotIndex>,
 }
 
 pub fn compute_vector_hash(vector: &[u8]) -> u64 {
@@ -137,7 +137,7 @@ impl Calibration {
 
 impl FrequentQuery {
     /// `queries` must be sorted by `vector_hash`.
-    pub fn find_missed_nodes(queries: &[Self], vector_hash: u64) -> &[NodeId] {
+    pub fn find_missed_nodes(queries: &[Self], vector_hash: u64) -> &[SlotIndex] {
         let index = queries.binary_search_by_key(&vector_hash, |query| query.vector_hash);
         index.map_or(&[], |index| &queries[index].missed_nodes)
     }

@@ -7,10 +7,10 @@ use vecgraft_graph::{ESCALATION_FACTOR, SearchQuery};
 /// The K to which the values of `EFFORT_LEVELS` apply.
 const BASE_NEIGHBOR_COUNT: usize = 10;
 
-/// For each effort level: the highest `TARGET_RECALL` that may use it, the beam width, the slack, and
+/// For each effort level: the highest `TARGET_RECALL` that may use it, the beam width, the distance margin, and
 /// the budget in expansions. That of an escalation is `ESCALATION_FACTOR` times as large.
 ///
-/// At that recall the slack is the least with which the hardest measured groups of queries reach
+/// At that recall the distance margin is the least with which the hardest measured groups of queries reach
 /// their target: see `journal/calibration.md`. A level costs about a third more than the one before
 /// it. Calibrations store indexes into this table.
 const EFFORT_LEVELS: [(f32, u32, f32, u32); 14] = [
@@ -35,7 +35,7 @@ pub const EXACT_LEVEL: u8 = EFFORT_LEVELS.len() as u8;
 /// The three limits of a search, each as a level. Neither budget is below `beam`.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub struct EffortLevels {
-    /// The beam width and the slack, which decide the cost of every search.
+    /// The beam width and the distance margin, which decide the cost of every search.
     pub beam: u8,
     /// The work after which a search ends although it has not converged.
     pub budget: u8,
@@ -53,10 +53,13 @@ impl EffortLevels {
         Self::from_level(EFFORT_LEVELS.partition_point(|level| level.0 < target_recall) as u8)
     }
 
-    /// Converts a result of format version 1. `slack` is `None` for exact searches.
-    pub(crate) fn from_slack(slack: Option<f32>) -> Self {
-        let count_lower_levels = |slack| EFFORT_LEVELS.partition_point(|level| level.2 < slack);
-        Self::from_level(slack.map_or(EXACT_LEVEL, |slack| count_lower_levels(slack) as u8))
+    /// Converts a result of format version 1. `distance_margin` is `None` for exact searches.
+    pub(crate) fn from_distance_margin(distance_margin: Option<f32>) -> Self {
+        let count_lower_levels =
+            |distance_margin| EFFORT_LEVELS.partition_point(|level| level.2 < distance_margin);
+        Self::from_level(distance_margin.map_or(EXACT_LEVEL, |distance_margin| {
+            count_lower_levels(distance_margin) as u8
+        }))
     }
 
     pub const fn from_array([beam, budget, escalation]: [u8; 3]) -> Self {
@@ -88,19 +91,19 @@ pub fn create_level_query<'a>(
     vector: &'a [u8],
     result_count: usize,
 ) -> Option<SearchQuery<'a>> {
-    let &(_, beam_width, slack, _) = EFFORT_LEVELS.get(usize::from(levels.beam))?;
+    let &(_, beam_width, distance_margin, _) = EFFORT_LEVELS.get(usize::from(levels.beam))?;
     let get_budget =
         |level: u8| (EFFORT_LEVELS.get(usize::from(level))).map_or(u32::MAX, |level| level.3);
     let query = SearchQuery {
         vector,
         result_count: BASE_NEIGHBOR_COUNT,
         effort: beam_width.max(table.options.ef_runtime.unwrap_or(0)),
-        slack,
+        distance_margin,
         budget: get_budget(levels.budget),
         escalation_budget: get_budget(levels.escalation).saturating_mul(ESCALATION_FACTOR),
         ..SearchQuery::default()
     };
-    // Fewer results get the measured search too: the slack would give them less effort.
+    // Fewer results get the measured search too: the distance margin would give them less effort.
     Some(match result_count > BASE_NEIGHBOR_COUNT {
         true => query.scale_to_count(result_count),
         false => query,

@@ -19,7 +19,7 @@ use crate::store::State;
 use crate::table::Table;
 use std::sync::Arc;
 use vecgraft_graph::{Neighbor, SearchQuery};
-use vecgraft_model::{KnnClause, NodeId, TableId};
+use vecgraft_model::{KnnClause, SlotIndex, TableId};
 
 /// The calibrations that apply to a table on this node. A search gets the higher effort of the two.
 #[derive(Clone, Default)]
@@ -83,7 +83,7 @@ impl EffortModel {
     }
 
     /// Lists the neighbors that searches for `vector` have missed. A node can occur twice.
-    pub fn iterate_missed_nodes(&self, vector: &[u8]) -> impl Iterator<Item = &NodeId> {
+    pub fn iterate_missed_nodes(&self, vector: &[u8]) -> impl Iterator<Item = &SlotIndex> {
         (self.iterate_calibrations())
             .map(|calibration| &calibration.frequent_queries)
             .filter(|queries| !queries.is_empty())
@@ -104,11 +104,11 @@ pub fn plan_traversal<'a>(
     knn: Option<&KnnClause>,
 ) -> Option<SearchQuery<'a>> {
     let query = match knn.and_then(|knn| Some((knn.ef_runtime?, knn.epsilon))) {
-        Some((effort, slack)) => SearchQuery {
+        Some((effort, distance_margin)) => SearchQuery {
             vector,
             result_count,
             effort,
-            slack,
+            distance_margin,
             ..SearchQuery::default()
         },
         None => create_level_query(table, levels?, vector, result_count)?,

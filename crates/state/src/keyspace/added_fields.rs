@@ -64,7 +64,7 @@ impl Keyspace {
                         .filter(|index| index.has_slot_row(document, &membership))
                         .map(|index| (FilterId::Slot(stripe_index as u32, index.id), slot_index));
                     let node_rows = (document.get_vector_references())
-                        .map(|own| (FilterId::Node(own.table_id), own.node_id.0));
+                        .map(|own| (FilterId::Node(own.table_id), own.node_slot.0));
                     for (filter_id, row) in slot_rows.chain(node_rows) {
                         updates.entry(filter_id).or_default().push(RowUpdate {
                             row,

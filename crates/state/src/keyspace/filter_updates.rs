@@ -34,14 +34,19 @@ pub(crate) fn list_node_rows(
         let old_document = old_documents.get_document(change_index);
         for (document, is_insertion) in [(old_document, false), (change.get_document(), true)] {
             let Some(document) = document else { continue };
-            (document.get_field_references()).for_each(|VectorReference { table_id, node_id }| {
-                rows.push(RowChange {
-                    filter_id: FilterId::Node(table_id),
-                    row: node_id.0,
-                    is_insertion,
-                    change_index: change_index as u32,
-                })
-            });
+            (document.get_field_references()).for_each(
+                |VectorReference {
+                     table_id,
+                     node_slot,
+                 }| {
+                    rows.push(RowChange {
+                        filter_id: FilterId::Node(table_id),
+                        row: node_slot.0,
+                        is_insertion,
+                        change_index: change_index as u32,
+                    })
+                },
+            );
         }
     }
     rows.sort_unstable();

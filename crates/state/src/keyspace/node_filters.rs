@@ -1,4 +1,4 @@
-//! The filter index of each vector field. Its rows are the field's `NodeId`s, which the primary
+//! The filter index of each vector field. Its rows are the field's `SlotIndex`s, which the primary
 //! assigns, so it is equal on every node whatever the shard count.
 //!
 //! Invariant: between runs, its members are the nodes that stored documents refer to. A torn copy can have several
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use vecgraft_filter::{
     DefaultHoldPolicy, FilterIndex, RowUpdate, get_segment_index, update_filters,
 };
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 
 /// One segment of the filter index of one table.
 pub type SegmentId = (TableId, usize);
@@ -24,9 +24,13 @@ pub struct RowLists<Locator>(HashMap<SegmentId, Vec<(u32, Locator)>>);
 impl<Locator: Clone> RowLists<Locator> {
     #[inline]
     pub fn push_document(&mut self, document: Document, locator: Locator) {
-        for VectorReference { table_id, node_id } in document.get_field_references() {
-            let rows = self.0.entry((table_id, get_segment_index(node_id.0)));
-            rows.or_default().push((node_id.0, locator.clone()));
+        for VectorReference {
+            table_id,
+            node_slot,
+        } in document.get_field_references()
+        {
+            let rows = self.0.entry((table_id, get_segment_index(node_slot.0)));
+            rows.or_default().push((node_slot.0, locator.clone()));
         }
     }
 
@@ -111,8 +115,11 @@ impl NodeFilters {
         let mut repaired_rows = Vec::new();
         for &(table_id, ref filter) in &self.0 {
             let list_updates = |row| {
-                let node_id = NodeId(row);
-                let document = find_document(VectorReference { table_id, node_id });
+                let node_slot = SlotIndex(row);
+                let document = find_document(VectorReference {
+                    table_id,
+                    node_slot,
+                });
                 [(document, None), (None, document)].map(|(old_document, new_document)| RowUpdate {
                     row,
                     old_document,

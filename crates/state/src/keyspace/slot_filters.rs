@@ -23,7 +23,7 @@ impl IndexEntry {
     #[inline]
     pub(crate) fn has_slot_row(&self, document: Document, membership: &IndexSet) -> bool {
         membership.contains_index(self.id)
-            && (self.find_first_table()).is_none_or(|id| document.find_node_id(id).is_none())
+            && (self.find_first_table()).is_none_or(|id| document.find_node_slot(id).is_none())
     }
 }
 

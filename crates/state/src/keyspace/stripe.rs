@@ -247,7 +247,7 @@ impl Stripe {
 /// Hashes the fact that the document in `slot_index` refers to a node.
 #[inline]
 pub(crate) fn compute_reference_digest(reference: VectorReference, slot_index: u32) -> u64 {
-    let pair = u64::from(reference.node_id.0) << 32 | u64::from(slot_index);
+    let pair = u64::from(reference.node_slot.0) << 32 | u64::from(slot_index);
     xxh3_64_with_seed(&pair.to_le_bytes(), reference.table_id.0.into())
 }
 

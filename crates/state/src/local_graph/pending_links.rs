@@ -15,7 +15,7 @@ use hashbrown::{HashMap, HashSet};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use vecgraft_graph::{BUILD_BATCH_SIZE, Graph, GraphError, SlotState, VectorSource};
-use vecgraft_model::{NodeId, TableId};
+use vecgraft_model::{SlotIndex, TableId};
 
 #[derive(Default)]
 pub(crate) struct PendingLinks {
@@ -27,12 +27,12 @@ pub(crate) struct PendingLinks {
 #[derive(Default)]
 struct PendingSlots {
     /// The slots that were written, and those that were released, since the last batch.
-    written: Vec<NodeId>,
-    released: Vec<NodeId>,
+    written: Vec<SlotIndex>,
+    released: Vec<SlotIndex>,
     /// The slots whose vectors were overwritten with zeros since the last batch.
-    cleared: Vec<NodeId>,
+    cleared: Vec<SlotIndex>,
     /// The slots to insert if they have a label by then. A slot can occur twice.
-    queue: VecDeque<NodeId>,
+    queue: VecDeque<SlotIndex>,
 }
 
 impl Store {
@@ -84,7 +84,7 @@ impl PendingLinks {
         }
     }
 
-    pub(crate) fn add_nodes(&mut self, table_id: TableId, nodes: Vec<NodeId>) {
+    pub(crate) fn add_nodes(&mut self, table_id: TableId, nodes: Vec<SlotIndex>) {
         self.tables.entry(table_id).or_default().queue.extend(nodes);
     }
 
@@ -121,7 +121,7 @@ impl PendingLinks {
 
 impl PendingSlots {
     fn link_batch(&mut self, table: &Table, graph: &Graph) -> Result<(), GraphError> {
-        let is_live = |node: &NodeId| graph.get_state(*node) == SlotState::Live;
+        let is_live = |node: &SlotIndex| graph.get_state(*node) == SlotState::Live;
         let mut deletes: Vec<_> = (self.written.iter().copied())
             .chain(self.released.drain(..))
             .filter(is_live)

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use std::sync::Arc;
 use vecgraft_graph::{BUILD_BATCH_SIZE, Graph};
-use vecgraft_model::{LogIndex, NodeId};
+use vecgraft_model::{LogIndex, SlotIndex};
 
 impl Store {
     /// Recomputes the labels of a store that is not serving and whose documents and vectors are
@@ -115,8 +115,8 @@ impl State {
     fn recompute_labels(&self) {
         for table in &self.tables {
             table.reserve_slots(table.get_slot_count());
-            let node_ids = (0..table.get_slot_count()).into_par_iter().map(NodeId);
-            node_ids.for_each(|node_id| table.set_label(node_id, None));
+            let node_slots = (0..table.get_slot_count()).into_par_iter().map(SlotIndex);
+            node_slots.for_each(|node_slot| table.set_label(node_slot, None));
         }
         (self.keyspace.stripes.par_iter().enumerate()).for_each(|(stripe_index, stripe)| {
             let (stripe_index, documents) = (stripe_index as u32, stripe.get_documents());

@@ -91,7 +91,7 @@ impl DecodedPayload<'_> {
                     self.source.buffers.damage.get_or_init(|| {
                         format!(
                             "the payload in slot {} of table {} is unreadable or does not match its checksum",
-                            slot.node_id.0, slot.table_id.0
+                            slot.node_slot.0, slot.table_id.0
                         )
                     });
                 }
@@ -109,14 +109,14 @@ impl PayloadSource<'_> {
     /// `buffer` is empty, or holds this slot already.
     fn read_slot<'b>(&'b self, slot: VectorReference, buffer: &'b mut Vec<u8>) -> Option<&'b [u8]> {
         let table = find_table(self.tables, slot.table_id)?;
-        if let Some(bytes) = self.pending.find_vector(table, slot.node_id) {
+        if let Some(bytes) = self.pending.find_vector(table, slot.node_slot) {
             return Some(bytes);
         }
         if buffer.is_empty() {
             buffer.resize(table.vectors.get_vector_bytes(), 0);
-            table.vectors.copy_vector(slot.node_id, buffer).ok()?;
+            table.vectors.copy_vector(slot.node_slot, buffer).ok()?;
             // A rewrite would copy a flipped bit to every node.
-            (table.vectors.compute_digest_delta(slot.node_id, buffer) == 0).then_some(())?;
+            (table.vectors.compute_digest_delta(slot.node_slot, buffer) == 0).then_some(())?;
         }
         Some(buffer)
     }

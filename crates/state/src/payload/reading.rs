@@ -91,11 +91,12 @@ impl Window {
             let table = table.ok_or(ReadError::PinLost)?;
             let (start, slot_bytes) = (self.bytes.len(), table.vectors.get_vector_bytes());
             self.bytes.resize(start + entries.len() * slot_bytes, 0);
-            let node_ids = SmallVec::<[_; 16]>::from_iter(entries.iter().map(|own| own.0.node_id));
+            let node_slots =
+                SmallVec::<[_; 16]>::from_iter(entries.iter().map(|own| own.0.node_slot));
             undo.visit_vectors(
                 store,
                 &table,
-                &node_ids,
+                &node_slots,
                 &mut self.buffer,
                 |index, bytes| {
                     let range = start + index * slot_bytes..start + (index + 1) * slot_bytes;

@@ -292,8 +292,10 @@ pub fn check_derived_state(store: &Store) {
                         .compute_membership(document)
                         .contains_index(index.id)
                 });
-                let has_node = (document.zip(index.find_first_table()))
-                    .is_some_and(|(document, table_id)| document.find_node_id(table_id).is_some());
+                let has_node =
+                    (document.zip(index.find_first_table())).is_some_and(|(document, table_id)| {
+                        document.find_node_slot(table_id).is_some()
+                    });
                 assert_eq!(
                     (stripe.find_slot_filter(index.id))
                         .is_some_and(|filter| filter.contains_row(slot_index)),
@@ -303,7 +305,7 @@ pub fn check_derived_state(store: &Store) {
                     if let (Some(document), Some(table_id)) = (document, *table_id) {
                         let expects_node =
                             is_member && document.find_field(&field.identifier).is_some();
-                        assert_eq!(document.find_node_id(table_id).is_some(), expects_node);
+                        assert_eq!(document.find_node_slot(table_id).is_some(), expects_node);
                     }
                 }
             }
@@ -315,7 +317,7 @@ pub fn check_derived_state(store: &Store) {
             });
             for reference in document.get_vector_references() {
                 let table = state.find_table(reference.table_id).unwrap();
-                assert_eq!(table.get_label(reference.node_id), Some(document_id));
+                assert_eq!(table.get_label(reference.node_slot), Some(document_id));
             }
         }
     }
@@ -326,24 +328,24 @@ pub fn check_derived_state(store: &Store) {
         state.holds_shared_graph()
     );
     for table in &state.tables {
-        let node_ids = (0..table.get_slot_count()).map(NodeId);
-        let labeled_count = node_ids
+        let node_slots = (0..table.get_slot_count()).map(SlotIndex);
+        let labeled_count = node_slots
             .clone()
-            .filter(|node_id| table.get_label(*node_id).is_some())
+            .filter(|node_slot| table.get_label(*node_slot).is_some())
             .count();
         assert_eq!(labeled_count as u32, keyspace.count_references(table.id));
         if let Some(graph) = table.graph.load_full() {
             graph.verify().unwrap();
             let filter = keyspace.node_filters.find_filter(table.id).unwrap();
             assert_eq!(filter.get_document_count(), labeled_count as u64);
-            for node_id in node_ids {
+            for node_slot in node_slots {
                 assert_eq!(
-                    filter.contains_row(node_id.0),
-                    table.get_label(node_id).is_some()
+                    filter.contains_row(node_slot.0),
+                    table.get_label(node_slot).is_some()
                 );
                 assert_eq!(
-                    graph.get_state(node_id) == SlotState::Live,
-                    table.get_label(node_id).is_some()
+                    graph.get_state(node_slot) == SlotState::Live,
+                    table.get_label(node_slot).is_some()
                 );
             }
         }

@@ -254,7 +254,7 @@ fn install_all_slots(donor: &Store, store: &Store) {
     let [mut export_buffer, mut buffer] = [(); 2].map(|()| AlignedBuffer::default());
     for (source, table) in (donor.state.read().tables.iter()).zip(&store.state.read().tables) {
         for slots in source.split_slots(16) {
-            let first_slot = NodeId(slots.start);
+            let first_slot = SlotIndex(slots.start);
             let bytes = source
                 .vectors
                 .export_chunk(slots, &mut export_buffer)

@@ -108,11 +108,15 @@ fn accept_as_a_proposal_exactly_the_records_that_apply() {
         let mut damaged = record.to_vec();
         damaged[offset] ^= 1 << random.random_range(0..8);
         let follower = create_follower_before_last_record(&primary);
-        let verdict =
+        let check_result =
             check_proposal(&damaged.clone().into(), &follower, &Default::default()).map(drop);
         let outcome = follower.apply(*log_index, &damaged);
         if !matches!(outcome, Ok(ApplyOutcome::Skipped)) {
-            assert_eq!(verdict.is_ok(), outcome.is_ok(), "{verdict:?} {outcome:?}");
+            assert_eq!(
+                check_result.is_ok(),
+                outcome.is_ok(),
+                "{check_result:?} {outcome:?}"
+            );
         }
     }
 }

@@ -51,7 +51,7 @@ fn follow_primary(primary: &Primary, storage: StorageConfig) -> Arc<Store> {
 /// Overwrites every vector, so that reading an absent slot would show.
 fn remove_vectors(store: &Store) {
     for table in &store.state.read().tables {
-        let slots = (0..table.get_slot_count()).map(NodeId);
+        let slots = (0..table.get_slot_count()).map(SlotIndex);
         let checksums = Vec::from_iter(
             slots
                 .clone()
@@ -59,7 +59,7 @@ fn remove_vectors(store: &Store) {
         );
         let filler = vec![0x3f; table.vectors.get_vector_bytes()];
         slots.for_each(|slot| table.vectors.write_vector(slot, &filler).unwrap());
-        table.vectors.import_fingerprints(NodeId(0), &checksums);
+        table.vectors.import_fingerprints(SlotIndex(0), &checksums);
     }
 }
 

@@ -216,8 +216,8 @@ impl Catalog {
             let stored = state
                 .keyspace
                 .find_document(KeyHash::compute_hash(&key), &key);
-            let node_id = stored.unwrap().find_node_id(table.id).unwrap();
-            let entry = members.find_entry(node_id.0).unwrap();
+            let node_slot = stored.unwrap().find_node_slot(table.id).unwrap();
+            let entry = members.find_entry(node_slot.0).unwrap();
             for masks in [
                 &tag_masks[tag as usize],
                 &number_masks[(number / width) as usize],

@@ -206,7 +206,7 @@ fn generate_embeddings(seed: u64, row_count: usize) -> Vec<Vec<f32>> {
     points
 }
 
-/// A small table needs no slack for its own vectors, and its calibration is the one in force during
+/// A small table needs no distance margin for its own vectors, and its calibration is the one in force during
 /// a fast load.
 #[test]
 fn serve_the_first_foreign_queries_with_a_calibration_from_an_easy_table() {

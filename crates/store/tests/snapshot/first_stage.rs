@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use vecgraft_graph::SlotState;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 use vecgraft_state::table::Table;
 use vecgraft_store::{ChunkId, Damage, ExportSnapshot, Loader, Maintenance, Manifest, Store};
 use vecgraft_vectors::AlignedBuffer;
@@ -39,7 +39,7 @@ fn export_used_codes(store: &Store) -> Vec<u8> {
     let (graph, mut bytes) = (get_table(store).graph.load_full().unwrap(), Vec::new());
     for section in graph.list_code_sections().into_iter().flatten() {
         for slot in 0..section.slot_count {
-            if graph.get_state(NodeId(slot)) != SlotState::Free {
+            if graph.get_state(SlotIndex(slot)) != SlotState::Free {
                 graph.export_codes(section.quantizer_hash, slot..slot + 1, &mut bytes);
             }
         }
@@ -51,7 +51,7 @@ fn install_all_vectors(source: &Store, replica: &Store) {
     let [source, replica] = [source, replica].map(get_table);
     let [mut export_buffer, mut buffer] = [(); 2].map(|()| AlignedBuffer::default());
     for slots in source.split_slots(256) {
-        let first_slot = NodeId(slots.start);
+        let first_slot = SlotIndex(slots.start);
         let vectors = source
             .vectors
             .export_chunk(slots, &mut export_buffer)
@@ -252,7 +252,7 @@ fn report_a_wrong_code_when_its_slot_is_freed() {
     }
     let replica = copy.finish_copy(&source);
     let graph = get_table(&replica).graph.load_full().unwrap();
-    graph.set_codes(NodeId(0), &[0x3f; 4 * DIMENSION as usize]);
+    graph.set_codes(SlotIndex(0), &[0x3f; 4 * DIMENSION as usize]);
     source.delete_keys(0..500);
     source.finish_background_work();
     let entries = source.get_entries(replica.get_cursor().log_index, source.get_last_index());

@@ -13,7 +13,7 @@ use crate::search::probe::CodeProbe;
 use crate::search::scan::measure_in_blocks;
 use std::ops::Range;
 use vecgraft_distance::{find_values_below, run_vectorized};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Matches are counted among one node in this many.
 const SAMPLE_DIVISOR: usize = 64;
@@ -57,11 +57,11 @@ pub(crate) struct CellScan {
     buckets: Vec<Vec<(u32, u16)>>,
     /// Unverified: the measured nodes that may be among `nearest`, and those in the sample.
     candidates: Vec<Candidate>,
-    sampled_nodes: Vec<NodeId>,
+    sampled_nodes: Vec<SlotIndex>,
     pages: Vec<u32>,
     masks: Vec<u64>,
     nodes: Vec<u32>,
-    verified_nodes: Vec<NodeId>,
+    verified_nodes: Vec<SlotIndex>,
     distances: Vec<f32>,
 }
 
@@ -201,7 +201,7 @@ impl CellScan {
                 }
                 for &node in nodes {
                     if node.wrapping_mul(0x9e37_79b1) <= u32::MAX / SAMPLE_DIVISOR as u32 {
-                        self.sampled_nodes.push(NodeId(node));
+                        self.sampled_nodes.push(SlotIndex(node));
                     }
                 }
             },
@@ -223,7 +223,7 @@ impl CellScan {
             nodes.extend(
                 self.candidates[..length]
                     .iter()
-                    .map(|one| NodeId(one.get_node())),
+                    .map(|one| SlotIndex(one.get_node())),
             );
             task.retain_matches(&self.order, ranks, nodes);
             let mut nodes = nodes.iter().peekable();
@@ -259,7 +259,12 @@ pub(super) fn merge_candidates(
 
 impl CellTask<'_, '_> {
     /// Keeps the live matches whose cells have one of `ranks`.
-    fn retain_matches(&mut self, order: &CellOrder, ranks: &Range<usize>, nodes: &mut Vec<NodeId>) {
+    fn retain_matches(
+        &mut self,
+        order: &CellOrder,
+        ranks: &Range<usize>,
+        nodes: &mut Vec<SlotIndex>,
+    ) {
         let rows = self.probe.rows;
         nodes.iter().for_each(|node| rows.prefetch_state(node.0));
         let mut cells = rows

@@ -11,7 +11,7 @@ use crate::search::beam::{BeamLimits, Candidate};
 use crate::search::traversal::{Routing, Traversal};
 use crate::search::{MAX_MARGIN, Neighbor, NodeFilter, SearchMethod, SearchQuery, SearchScratch};
 use crate::{Graph, VectorSource};
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// Two rounds double the work.
 const ROUND_GROWTH: f64 = std::f64::consts::SQRT_2;
@@ -24,7 +24,7 @@ const RETRY_WIDTH_FACTOR: usize = 8;
 struct SourceFilter<'a>(&'a mut dyn MatchSource);
 
 impl NodeFilter for SourceFilter<'_> {
-    fn retain_nodes(&mut self, nodes: &mut Vec<NodeId>) {
+    fn retain_nodes(&mut self, nodes: &mut Vec<SlotIndex>) {
         if !nodes.is_empty() {
             self.0.retain_nodes(nodes);
         }
@@ -106,7 +106,7 @@ fn run_rounds(
         (query.get_max_replaced_fraction() * stable_count as f64).round() as usize;
     // Only its budget ends the traversal.
     traversal.start_run(BeamLimits {
-        slack: f32::MAX,
+        distance_margin: f32::MAX,
         least_distance: f32::MIN,
         ..BeamLimits::from_width(task.width)
     });

@@ -12,7 +12,7 @@ use crate::search::budget::compute_power;
 /// A distance in a traversal, and the fraction that each check of a filter adds to it.
 const TRAVERSAL_DISTANCE_COST: f64 = 2.0;
 const CHECK_COST_FRACTION: f64 = 0.05;
-/// Distances that an unfiltered traversal computes per unit of beam width, with and without a slack.
+/// Distances that an unfiltered traversal computes per unit of beam width, with and without a distance margin.
 const DISTANCES_PER_WIDTH: [f64; 2] = [100.0, 50.0];
 /// An entry of the filter index that is read to list the matches.
 const LISTED_ENTRY_COST: f64 = 0.06;
@@ -67,8 +67,8 @@ impl SearchQuery<'_> {
     pub fn compute_traversal_budget(&self, code_count: f64, check_count: usize) -> Option<usize> {
         let distance_cost =
             TRAVERSAL_DISTANCE_COST * (1.0 + CHECK_COST_FRACTION * check_count as f64);
-        let min_count =
-            self.get_beam_width() as f64 * DISTANCES_PER_WIDTH[usize::from(self.slack == 0.0)];
+        let min_count = self.get_beam_width() as f64
+            * DISTANCES_PER_WIDTH[usize::from(self.distance_margin == 0.0)];
         Some(code_count / distance_cost)
             .filter(|&count| count > min_count)
             .map(|count| count as usize)

@@ -19,7 +19,7 @@ use super::traversal::Ending;
 use super::{Neighbor, NodeFilter, SearchQuery, SearchScratch};
 use crate::{CellMembers, Graph, VectorSource};
 use std::cell::RefCell;
-use vecgraft_model::NodeId;
+use vecgraft_model::SlotIndex;
 
 /// The ways in which a cell search finds the matches of a filter at its pinned position.
 pub trait MatchSource: NodeFilter {
@@ -31,7 +31,7 @@ pub trait MatchSource: NodeFilter {
     fn append_changed_matches(&mut self, nodes: &mut Vec<u32>);
 
     /// Calls `visit` with all matches, in parts of a bounded length.
-    fn visit_matches(&mut self, visit: &mut dyn FnMut(&[NodeId]));
+    fn visit_matches(&mut self, visit: &mut dyn FnMut(&[SlotIndex]));
 
     /// Returns whether the caller will discard the results, so that the search can end.
     fn has_failed(&self) -> bool;
@@ -69,7 +69,7 @@ impl Graph {
         let (view, rows) = (self.read_view(query.pinned), self.read_rows(query.pinned));
         if self.config.is_flat() || query.result_count == 0 {
             let live_nodes = (0..view.header.counts.slot_count).filter(|&node| rows.is_live(node));
-            let mut nodes: Vec<NodeId> = live_nodes.map(NodeId).collect();
+            let mut nodes: Vec<SlotIndex> = live_nodes.map(SlotIndex).collect();
             filter.retain_nodes(&mut nodes);
             return Some(self.scan(query, &nodes, vectors, scratch));
         }

@@ -9,8 +9,8 @@ use crate::search::probe::Probe;
 use crate::search::task::SearchTask;
 use crate::search::traversal::{Ending, Routing, Traversal};
 
-/// With this factor on the slack, an independent filter has the recall of an unfiltered search.
-const SLACK_FACTOR: f32 = 1.1;
+/// With this factor on the distance margin, an independent filter has the recall of an unfiltered search.
+const DISTANCE_MARGIN_FACTOR: f32 = 1.1;
 /// The limits are revised whenever the expansions have grown by this fraction, or by half the beam width.
 const REVISION_DIVISOR: usize = 4;
 /// A traversal expands about this many nodes for each one that is nearer than its last result.
@@ -45,7 +45,7 @@ impl From<usize> for TraversalLimits {
 #[derive(Clone, Copy)]
 struct Ranks {
     result_rank: usize,
-    /// Those that are nearer than the last result by more than the slack. If they are the majority, the
+    /// Those that are nearer than the last result by more than the distance margin. If they are the majority, the
     /// filter has rejected a whole cluster, which says nothing about the nodes around the last result.
     inner_count: usize,
 }
@@ -64,7 +64,7 @@ impl Ranks {
         Self {
             result_rank: (count_nearer(distance) + 1).max(query.result_count),
             inner_count: match distance.is_finite() {
-                true => count_nearer(origin + (distance - origin) / (1.0 + query.slack)),
+                true => count_nearer(origin + (distance - origin) / (1.0 + query.distance_margin)),
                 false => 0,
             },
         }
@@ -91,7 +91,8 @@ impl SearchTask<'_> {
                 (traversal.expanded_nodes.len(), &mut traversal.beam.limits);
             let effort = (query.effort as f32 / factor) as u32;
             limits.width = SearchQuery { effort, ..query }.get_beam_width();
-            limits.slack = SLACK_FACTOR * query.scale_to_count(ranks.get_shell_rank()).slack;
+            limits.distance_margin = DISTANCE_MARGIN_FACTOR
+                * query.scale_to_count(ranks.get_shell_rank()).distance_margin;
             limits.max_expansion_count = expanded_count;
             let ending =
                 traversal.expand_nodes(probe, self.rows, &mut { *self }, Routing::AllNodes);
