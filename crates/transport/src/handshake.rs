@@ -4,7 +4,8 @@
 //! both, dialer first:  0x00 'V' 'G' | wire_version: u8 | service: u8 | uses_tls: u8
 //! TLS handshake, if used
 //! both:                nonce: [u8; 16]
-//! dialer, acceptor:    HMAC-SHA256(password, side | dialer nonce | acceptor nonce)
+//! dialer:              HMAC-SHA256(secret, side | dialer nonce | acceptor nonce) for each of two secrets
+//! acceptor:            the same for a secret that both have
 //! acceptor:            message with its cluster name and its advertised address
 //! dialer:              message with its cluster name
 //! ```
@@ -15,9 +16,9 @@
 use crate::cluster_name::check_cluster_name;
 use crate::connection::Socket;
 use crate::handshake_limit::{HandshakeLimit, HandshakePermit};
+use crate::secrets::Proof;
 use crate::tls::describe_handshake_error;
-use crate::{Framed, PeerConnection, TlsConfig, TransportError};
-use ring::hmac;
+use crate::{Framed, PeerConnection, PeerSecrets, TlsConfig, TransportError};
 use ring::rand::{SecureRandom, SystemRandom};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
@@ -40,8 +41,6 @@ const MAX_HANDSHAKE_COUNT: usize = 256;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// 128 random bits do not repeat, so a proof cannot be replayed.
 const NONCE_BYTES: usize = 16;
-/// The output of HMAC-SHA-256.
-const PROOF_BYTES: usize = 32;
 
 /// The protocol that a connection carries.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -103,7 +102,7 @@ impl IncomingPeer {
 
 /// The credentials with which this node dials and accepts other nodes.
 pub struct Transport {
-    password_key: hmac::Key,
+    secrets: PeerSecrets,
     tls: Option<TlsConfig>,
     cluster_name: Option<String>,
     advertised_address: Option<String>,
@@ -112,9 +111,12 @@ pub struct Transport {
 
 impl Transport {
     pub fn new(password: Option<&[u8]>, tls: Option<TlsConfig>) -> Self {
-        let password_key = hmac::Key::new(hmac::HMAC_SHA256, password.unwrap_or_default());
+        Self::from_secrets(PeerSecrets::new(password.unwrap_or_default(), None), tls)
+    }
+
+    pub fn from_secrets(secrets: PeerSecrets, tls: Option<TlsConfig>) -> Self {
         Self {
-            password_key,
+            secrets,
             tls,
             cluster_name: None,
             advertised_address: None,
@@ -183,7 +185,7 @@ impl Transport {
             Some(tls) => {
                 let host = split_address(address).0.to_owned();
                 let name = ServerName::try_from(host).map_err(io::Error::other)?;
-                let stream = tls.connector.connect(name, socket);
+                let stream = tls.get_connector().connect(name, socket);
                 let stream = async { stream.await.map_err(describe_handshake_error) };
                 Either::Right(Box::new(limit_handshake(stream).await?.into()))
             }
@@ -228,7 +230,9 @@ impl Transport {
             self.check_preamble(peer.preamble)?;
             Ok(match &self.tls {
                 None => Either::Left(socket),
-                Some(tls) => Either::Right(Box::new(tls.acceptor.accept(socket).await?.into())),
+                Some(tls) => {
+                    Either::Right(Box::new(tls.get_acceptor().accept(socket).await?.into()))
+                }
             })
         };
         let authenticate = async |socket| {
@@ -300,23 +304,23 @@ impl Transport {
         socket.read_exact(&mut nonces[peer_side]).await?;
 
         let build_challenge = |side: usize| [&[side as u8], nonces.as_flattened()].concat();
-        let own_proof = hmac::sign(&self.password_key, &build_challenge(own_side));
-        if is_dialer {
-            write_and_flush(&mut socket, own_proof.as_ref()).await?;
-        }
-        let mut peer_proof = [0; PROOF_BYTES];
-        socket.read_exact(&mut peer_proof).await?;
-        let is_valid =
-            hmac::verify(&self.password_key, &build_challenge(peer_side), &peer_proof).is_ok();
-        if !is_dialer {
+        let (own_challenge, peer_challenge) =
+            (build_challenge(own_side), build_challenge(peer_side));
+        let is_valid = if is_dialer {
+            let own_proofs = self.secrets.sign_challenge(&own_challenge);
+            write_and_flush(&mut socket, own_proofs.as_flattened()).await?;
+            let mut answer = Proof::default();
+            socket.read_exact(&mut answer).await?;
+            self.secrets.is_valid_answer(&peer_challenge, &answer)
+        } else {
+            let mut peer_proofs = [Proof::default(); 2];
+            socket.read_exact(peer_proofs.as_flattened_mut()).await?;
+            let answer =
+                (self.secrets).answer_proofs(&peer_challenge, &peer_proofs, &own_challenge);
             // An invalid proof tells the dialer the cause without revealing anything.
-            let reply = if is_valid {
-                own_proof.as_ref()
-            } else {
-                &[0; PROOF_BYTES]
-            };
-            write_and_flush(&mut socket, reply).await?;
-        }
+            write_and_flush(&mut socket, &answer.unwrap_or_default()).await?;
+            answer.is_some()
+        };
         if !is_valid {
             return Err(TransportError::PasswordMismatch);
         }
@@ -435,6 +439,23 @@ mod tests {
                     Err(error) => panic!("names {pair:?}: {error}"),
                 }
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn connect_only_nodes_that_share_a_secret() {
+        let stages: [&[&[u8]]; 4] = [&[b"old"], &[b"old", b"new"], &[b"new"], &[b"new", b"third"]];
+        for pair in (stages.into_iter()).flat_map(|left| stages.map(|right| [left, right])) {
+            let create_transport = |secrets: &[&[u8]]| {
+                Transport::from_secrets(PeerSecrets::new(secrets[0], secrets.get(1).copied()), None)
+            };
+            let (dialer, acceptor) = connect_transports(pair.map(create_transport)).await;
+            let is_shared = pair[0].iter().any(|secret| pair[1].contains(secret));
+            assert_eq!(
+                [dialer.is_ok(), acceptor.is_ok()],
+                [is_shared; 2],
+                "{pair:?}"
+            );
         }
     }
 

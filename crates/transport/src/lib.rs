@@ -9,6 +9,7 @@ mod error;
 mod handshake;
 mod handshake_limit;
 mod progress;
+mod secrets;
 mod socket_control;
 mod tls;
 
@@ -18,5 +19,6 @@ pub use connection::{Framed, PeerConnection, PeerReader, PeerWriter};
 pub use error::TransportError;
 pub use handshake::{IncomingPeer, PEER_MARKER, Service, Transport, split_address};
 pub use progress::ReadProgress;
+pub use secrets::PeerSecrets;
 pub use socket_control::{SocketControl, TcpStatistics};
 pub use tls::TlsConfig;

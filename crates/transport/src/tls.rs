@@ -1,6 +1,7 @@
 //! TLS settings shared by client connections and connections between nodes.
 
 use crate::TransportError;
+use parking_lot::RwLock;
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,13 +11,25 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+/// Clones share the certificates.
 #[derive(Clone)]
-pub struct TlsConfig {
-    pub acceptor: TlsAcceptor,
-    pub connector: TlsConnector,
-}
+pub struct TlsConfig(Arc<RwLock<(TlsAcceptor, TlsConnector)>>);
 
 impl TlsConfig {
+    pub fn get_acceptor(&self) -> TlsAcceptor {
+        self.0.read().0.clone()
+    }
+
+    pub fn get_connector(&self) -> TlsConnector {
+        self.0.read().1.clone()
+    }
+
+    /// Applies to later handshakes. Open connections stay open.
+    pub fn replace_certificates(&self, source: &Self) {
+        let endpoints = source.0.read().clone();
+        *self.0.write() = endpoints;
+    }
+
     /// Reads PEM files. A peer's certificate must chain to `ca_path` and name the host dialed.
     pub fn load_files(
         certificate_path: &Path,
@@ -44,10 +57,11 @@ impl TlsConfig {
             .expect("ring supports the default TLS versions")
             .with_root_certificates(roots)
             .with_no_client_auth();
-        Ok(Self {
-            acceptor: Arc::new(server_config).into(),
-            connector: Arc::new(client_config).into(),
-        })
+        let endpoints = (
+            Arc::new(server_config).into(),
+            Arc::new(client_config).into(),
+        );
+        Ok(Self(Arc::new(RwLock::new(endpoints))))
     }
 }
 

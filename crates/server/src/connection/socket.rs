@@ -16,7 +16,7 @@ pub type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 /// Performs the server's side of the TLS handshake, if `tls` is set.
 pub async fn secure_socket(stream: TcpStream, tls: Option<&TlsConfig>) -> io::Result<Socket> {
     Ok(match tls {
-        Some(tls) => Either::Right(Box::new(tls.acceptor.accept(stream).await?)),
+        Some(tls) => Either::Right(Box::new(tls.get_acceptor().accept(stream).await?)),
         None => Either::Left(stream),
     })
 }
