@@ -235,6 +235,29 @@ impl RequestCounter {
     }
 }
 
+/// Returns up to `max_count` arguments of a request that [`RequestParser`] has accepted, and the number of
+/// all. It reads no further argument, however large the request is.
+pub fn split_first_arguments(request: &Bytes, max_count: usize) -> (Vec<Bytes>, usize) {
+    let mut arguments = Vec::new();
+    if !request.starts_with(b"*") {
+        let count = split_inline(request, &mut arguments).map_or(0, |()| arguments.len());
+        arguments.truncate(max_count);
+        return (arguments, count);
+    }
+    let read_length = |offset: usize| {
+        let (length, header_bytes) = parse_length(request.get(offset..)?).ok()??;
+        Some((length as usize, offset + header_bytes))
+    };
+    let (count, mut offset) = read_length(0).unwrap_or_default();
+    while arguments.len() < count.min(max_count)
+        && let Some((length, start)) = read_length(offset)
+    {
+        arguments.push(request.slice(start..start + length));
+        offset = start + length + 2;
+    }
+    (arguments, count)
+}
+
 fn check_argument_count(argument_count: u64, limits: RequestLimits) -> Result<(), ProtocolError> {
     let limit = limits.max_argument_count;
     if argument_count > limit as u64 {

@@ -4,6 +4,7 @@
 //! until the others fit. An evicted connection frees its buffers when its event loop next runs it.
 //! The replies of a connection that has written count last: its client would resend the writes.
 
+use crate::access::{DEFAULT_USER_NAME, User};
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use vecgraft_protocol::Role;
 use vecgraft_store::{get_spare_memory_bytes, measure_free_memory};
 use vecgraft_transport::TcpStatistics;
 
@@ -28,6 +30,8 @@ pub struct ClientLabels {
     pub name: String,
     pub library_name: String,
     pub library_version: String,
+    /// Set by `AUTH`.
+    pub user: Option<Arc<User>>,
 }
 
 /// The part of a connection that other threads see.
@@ -121,11 +125,12 @@ impl Client {
     pub fn format_line(&self) -> String {
         let labels = self.labels.lock();
         format!(
-            "id={} addr={} name={} age={} db=0 io-thread={} lib-name={} lib-ver={}\n",
+            "id={} addr={} name={} age={} db=0 user={} io-thread={} lib-name={} lib-ver={}\n",
             self.id,
             self.address,
             labels.name,
             self.connect_time.elapsed().as_secs(),
+            (labels.user.as_ref()).map_or(DEFAULT_USER_NAME, |user| &user.name),
             self.get_loop_index(),
             labels.library_name,
             labels.library_version,
@@ -221,6 +226,21 @@ impl ClientRegistry {
         self.list_clients()
             .iter()
             .for_each(|client| client.request_drain());
+    }
+
+    /// Closes the connections whose user or password has been removed. Their requests already fail.
+    pub fn drain_removed_users(&self) {
+        for client in self.list_clients() {
+            let role = client
+                .labels
+                .lock()
+                .user
+                .as_ref()
+                .map(|user| user.get_role());
+            if role == Some(Role::Unauthenticated) {
+                client.request_drain();
+            }
+        }
     }
 
     pub fn list_clients(&self) -> Vec<Arc<Client>> {

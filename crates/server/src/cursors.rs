@@ -4,9 +4,10 @@
 //! So all pages are from one position, no cursor holds a pin, and a router's cursors survive every node.
 
 use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
 use parking_lot::Mutex;
 use std::hash::{BuildHasher, RandomState};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use vecgraft_model::{AggregateResponse, CommandError, CursorOptions, Reply};
 use vecgraft_store::{RetainedCharge, remove_idle_value_caches};
@@ -22,6 +23,8 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 static CURSORS: LazyLock<Mutex<HashMap<u64, Cursor>>> = LazyLock::new(Mutex::default);
 
 struct Cursor {
+    /// No other user can read or delete the cursor.
+    user_name: Arc<str>,
     remaining_rows: AggregateResponse,
     options: CursorOptions,
     read_time: Instant,
@@ -50,7 +53,11 @@ impl Cursor {
 }
 
 /// Returns the reply with the first page. `encoded` is from `AggregateResponse::encode_for_cursor`.
-pub fn open_cursor(encoded: &[u8], options: CursorOptions) -> Result<Reply, CommandError> {
+pub fn open_cursor(
+    encoded: &[u8],
+    options: CursorOptions,
+    user_name: Arc<str>,
+) -> Result<Reply, CommandError> {
     let (rows, mut charge) = (
         AggregateResponse::decode_for_cursor(encoded),
         RetainedCharge::default(),
@@ -66,6 +73,7 @@ pub fn open_cursor(encoded: &[u8], options: CursorOptions) -> Result<Reply, Comm
         charge.add_bytes(rows.get_memory_bytes())?;
     }
     let cursor = Cursor {
+        user_name,
         remaining_rows: rows,
         options,
         read_time: Instant::now(),
@@ -76,24 +84,31 @@ pub fn open_cursor(encoded: &[u8], options: CursorOptions) -> Result<Reply, Comm
     Ok(cursor.read_page(cursor_id.max(1)))
 }
 
-fn take_cursor(cursor_id: u64) -> Result<Cursor, CommandError> {
-    let cursor = CURSORS.lock().remove(&cursor_id);
+fn take_cursor(cursor_id: u64, user_name: &str) -> Result<Cursor, CommandError> {
+    let cursor = match CURSORS.lock().entry(cursor_id) {
+        Entry::Occupied(entry) if *entry.get().user_name == *user_name => Some(entry.remove()),
+        _ => None,
+    };
     cursor.filter(|cursor| !cursor.is_idle()).ok_or_else(|| {
         CommandError::Invalid(format!(
-            "Cursor not found, id: {cursor_id}: it was read to its end, was idle for too long, or was opened at another address"
+            "Cursor not found, id: {cursor_id}: it was read to its end, was idle for too long, or was opened at another address or by another user"
         ))
     })
 }
 
 /// `page_row_count` also applies to later pages.
-pub fn read_cursor(cursor_id: u64, page_row_count: Option<usize>) -> Result<Reply, CommandError> {
-    let mut cursor = take_cursor(cursor_id)?;
+pub fn read_cursor(
+    cursor_id: u64,
+    user_name: &str,
+    page_row_count: Option<usize>,
+) -> Result<Reply, CommandError> {
+    let mut cursor = take_cursor(cursor_id, user_name)?;
     cursor.options.page_row_count = page_row_count.unwrap_or(cursor.options.page_row_count);
     Ok(cursor.read_page(cursor_id))
 }
 
-pub fn delete_cursor(cursor_id: u64) -> Result<Reply, CommandError> {
-    take_cursor(cursor_id).map(|_| Reply::OK)
+pub fn delete_cursor(cursor_id: u64, user_name: &str) -> Result<Reply, CommandError> {
+    take_cursor(cursor_id, user_name).map(|_| Reply::OK)
 }
 
 /// Frees idle cursors, and the values that aggregations have cached and no longer read.

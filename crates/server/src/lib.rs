@@ -4,6 +4,7 @@
 //! hands each client to one of the event loops, which parse requests, execute searches inline and
 //! submit writes to the `Node`. This crate knows nothing of how data is stored or replicated.
 
+mod access;
 mod admission;
 mod advertised_address;
 mod backend;
@@ -22,7 +23,6 @@ mod memory_limits;
 mod metrics;
 mod node_commands;
 mod options;
-mod password;
 mod reads;
 mod reply_shape;
 #[allow(dead_code)]
@@ -31,6 +31,7 @@ mod router;
 mod sentinel;
 mod server;
 mod settings;
+mod slow_log;
 mod write_gate;
 mod write_order;
 

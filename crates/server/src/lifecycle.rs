@@ -1,5 +1,6 @@
 //! Starts the process's listeners and threads, and stops them in order.
 
+use crate::access::reload_credentials;
 use crate::admission::{Admission, ClientWork, ReadPool, sample_load};
 use crate::backend::Backend;
 use crate::clients::ClientRegistry;
@@ -13,6 +14,7 @@ use crate::options::{LogFormat, ProcessOptions, RouterOptions};
 use crate::router::{Router, start_router_tasks};
 use crate::server::Server;
 use crate::settings::Settings;
+use crate::slow_log::SlowLog;
 use crate::write_order::{AcceptOrder, RecentWrites};
 use crate::{ServerOptions, balancer, http, sentinel};
 use anyhow::Context;
@@ -184,12 +186,17 @@ where
         )),
         admission,
         forwarding: Forwarding::new(thread_count),
+        slow_log: SlowLog::new(options.slowlog_ms),
         shutdown: Default::default(),
         settings,
     });
     tokio::spawn(accept_connections(server.clone(), listener));
     tokio::spawn(balancer::balance_connections(server.clone()));
     tokio::spawn(measure_load(server.clone()));
+    let (access, clients) = (server.settings.access.clone(), server.clients.clone());
+    tokio::spawn(reload_credentials(access, move || {
+        clients.drain_removed_users()
+    }));
     tokio::spawn(crate::cursors::expire_aggregation_state());
     if let Some(http_listener) = http_listener {
         tracing::info!(address = %http_listener.local_addr()?, "listening for HTTP");

@@ -106,13 +106,13 @@ async fn route_connection<B: Backend>(
     let connect_time = Instant::now();
     socket.set_nodelay(true)?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
-    let first_byte = match server.settings.password {
-        Some(_) => timeout(AUTHENTICATION_TIMEOUT, peek_first_byte(&socket)).await??,
-        None => peek_first_byte(&socket).await?,
+    let first_byte = match server.settings.access.requires_password() {
+        true => timeout(AUTHENTICATION_TIMEOUT, peek_first_byte(&socket)).await??,
+        false => peek_first_byte(&socket).await?,
     };
     match (
         first_byte == TLS_HANDSHAKE_MARKER,
-        server.settings.tls.is_some(),
+        server.settings.access.tls.is_some(),
     ) {
         _ if first_byte == PEER_MARKER => B::accept_peer(&server, socket.into_std()?),
         (false, true) => refuse_connection(socket, "this node requires TLS").await?,

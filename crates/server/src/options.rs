@@ -141,9 +141,18 @@ pub struct ProcessOptions {
     #[arg(long, env = "VECGRAFT_HTTP_PORT")]
     pub http_port: Option<u16>,
 
-    /// File with the password that clients and other nodes must give
+    /// File with the nodes' secret, which is also the password of the operator `default`
     #[arg(long, env = "VECGRAFT_PASSWORD_FILE", value_name = "FILE")]
     pub password_file: Option<PathBuf>,
+
+    /// File with a line NAME ROLE PASSWORD for each user; ROLE is read-only, read-write or operator
+    #[arg(
+        long,
+        env = "VECGRAFT_USERS_FILE",
+        value_name = "FILE",
+        requires = "password_file"
+    )]
+    pub users_file: Option<PathBuf>,
 
     /// Allow a non-loopback --bind without --password-file
     #[arg(long, env = "VECGRAFT_INSECURE_NO_AUTH", value_parser = clap::builder::BoolishValueParser::new())]
@@ -197,6 +206,15 @@ pub struct ProcessOptions {
         default_value_t = 60_000
     )]
     pub client_output_timeout_ms: u64,
+
+    /// SLOWLOG keeps the commands that take at least this long
+    #[arg(
+        long,
+        env = "VECGRAFT_SLOWLOG_MS",
+        value_name = "MS",
+        default_value_t = 10
+    )]
+    pub slowlog_ms: u32,
 
     /// Format of the log lines on standard error
     #[arg(long, env = "VECGRAFT_LOG_FORMAT", value_enum, default_value_t = LogFormat::Text)]

@@ -32,6 +32,7 @@ pub enum ReplyShape {
     Cursor {
         reports_position: bool,
         options: CursorOptions,
+        user_name: Arc<str>,
     },
     /// The reply counts the keys that exist, and the client gets `OK`.
     Watch {
@@ -109,9 +110,12 @@ impl ReplyShape {
                 .next()
                 .expect("a result has one reply for each command");
             let reply = match (self, reply) {
-                (Self::Cursor { options, .. }, Reply::Encoded(rows)) => {
-                    open_cursor(&rows, *options).unwrap_or_else(Reply::Error)
-                }
+                (
+                    Self::Cursor {
+                        options, user_name, ..
+                    },
+                    Reply::Encoded(rows),
+                ) => open_cursor(&rows, *options, user_name.clone()).unwrap_or_else(Reply::Error),
                 (Self::Watch { result, .. }, reply) => match parse_count(&reply) {
                     Some(existing_count) => {
                         result.get_or_init(|| (position, existing_count));

@@ -1,5 +1,6 @@
 //! What the executor of a request may do with the connection that sent it.
 
+use crate::clients::Client;
 use crate::reply_shape::ReplyShape;
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -76,6 +77,11 @@ pub trait Requester: Send {
     fn get_loop_index(&self) -> usize;
 
     fn get_resp_version(&self) -> RespVersion;
+
+    /// Returns `None` if another process has sent the request for its client.
+    fn find_client(&self) -> Option<&Client> {
+        None
+    }
 
     /// Returns when the current request was read from the socket or, if that is later, when the client
     /// last resumed reading replies.

@@ -8,6 +8,7 @@ use crate::machine;
 use crate::metrics::{CommandKind, HistogramSnapshot};
 use crate::sentinel::{Demotion, SentinelEvents};
 use crate::settings::Settings;
+use crate::slow_log::SlowLog;
 use crate::write_gate::WriteGate;
 use crate::write_order::{AcceptOrder, RecentWrites};
 use parking_lot::Mutex;
@@ -32,6 +33,7 @@ pub struct Server<B = Arc<Node>> {
     pub admission: Arc<Admission>,
     pub read_pool: Arc<ReadPool>,
     pub forwarding: Forwarding,
+    pub slow_log: SlowLog,
     /// Cancelled when shutdown begins.
     pub shutdown: CancellationToken,
 }

@@ -1,11 +1,11 @@
 //! Checks the flags against each other and the machine, and resolves their defaults.
 
+use crate::access::Access;
 use crate::admission::ReadPool;
 use crate::advertised_address::{require_cluster_name, resolve_advertised_address};
 use crate::machine;
 use crate::memory_limits::MemoryLimits;
 use crate::options::{Durability, Failpoint, ProcessOptions, ServerOptions, VectorStorage};
-use crate::password::Password;
 use anyhow::ensure;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use vecgraft_cluster::NodeConfig;
 use vecgraft_store::VersionRetention;
 use vecgraft_threads::get_core_count;
-use vecgraft_transport::{TlsConfig, Transport};
+use vecgraft_transport::Transport;
 
 /// File descriptors kept for other nodes, HTTP, the log and checkpoints.
 const RESERVED_FILE_COUNT: u64 = 2048;
@@ -23,8 +23,7 @@ const VECTOR_FILE_COUNT: u64 = 4096;
 const MIN_CLIENT_FILE_DIVISOR: u64 = 4;
 
 pub struct Settings {
-    pub password: Option<Password>,
-    pub tls: Option<TlsConfig>,
+    pub access: Arc<Access>,
     pub thread_count: usize,
     /// Threads for expensive reads.
     pub pool_thread_count: usize,
@@ -83,12 +82,7 @@ impl Settings {
             .threads
             .map_or_else(get_core_count, |count| count as usize);
         Ok(Self {
-            password: options
-                .password_file
-                .as_deref()
-                .map(Password::read_file)
-                .transpose()?,
-            tls: load_tls(options)?,
+            access: Arc::new(Access::load_credentials(options)?),
             thread_count,
             pool_thread_count: ReadPool::count_threads(thread_count),
             max_memory_bytes: memory_limits.data_bytes,
@@ -100,8 +94,7 @@ impl Settings {
     }
 
     pub fn create_transport(&self, options: &ProcessOptions) -> Transport {
-        let password_bytes = self.password.as_ref().map(Password::get_bytes);
-        Transport::new(password_bytes, self.tls.clone())
+        Transport::from_secrets(self.access.peer_secrets.clone(), self.access.tls.clone())
             .with_cluster_name(options.cluster_name.clone())
     }
 
@@ -165,14 +158,6 @@ impl Settings {
             transport: Arc::new(transport),
         })
     }
-}
-
-fn load_tls(options: &ProcessOptions) -> anyhow::Result<Option<TlsConfig>> {
-    let (Some(certificate), Some(key)) = (&options.tls_cert_file, &options.tls_key_file) else {
-        return Ok(None);
-    };
-    let authority = options.tls_ca_file.as_ref().unwrap_or(certificate);
-    Ok(Some(TlsConfig::load_files(certificate, key, authority)?))
 }
 
 /// Reduces `--max-clients` so that clients cannot take the descriptors that the log needs.

@@ -30,13 +30,14 @@ impl TlsConfig {
         *self.0.write() = endpoints;
     }
 
-    /// Reads PEM files. A peer's certificate must chain to `ca_path` and name the host dialed.
-    pub fn load_files(
-        certificate_path: &Path,
-        key_path: &Path,
-        ca_path: &Path,
+    /// Each argument is the path and the content of a PEM file. A peer's certificate must chain to
+    /// `authority` and name the host dialed.
+    pub fn parse_files(
+        (certificate_path, certificate): (&Path, &[u8]),
+        (key_path, key): (&Path, &[u8]),
+        (ca_path, authority): (&Path, &[u8]),
     ) -> Result<Self, TransportError> {
-        let key = PrivateKeyDer::from_pem_file(key_path).map_err(describe_error(key_path))?;
+        let key = PrivateKeyDer::from_pem_slice(key).map_err(describe_error(key_path))?;
         #[allow(
             deprecated,
             reason = "ring lacks post-quantum key exchange, but builds with only a C compiler"
@@ -46,10 +47,10 @@ impl TlsConfig {
             .with_safe_default_protocol_versions()
             .expect("ring supports the default TLS versions")
             .with_no_client_auth()
-            .with_single_cert(read_certificates(certificate_path)?, key)
+            .with_single_cert(parse_certificates(certificate_path, certificate)?, key)
             .map_err(describe_error(certificate_path))?;
         let mut roots = RootCertStore::empty();
-        for certificate in read_certificates(ca_path)? {
+        for certificate in parse_certificates(ca_path, authority)? {
             roots.add(certificate).map_err(describe_error(ca_path))?;
         }
         let client_config = ClientConfig::builder_with_provider(provider)
@@ -75,9 +76,12 @@ pub(crate) fn describe_handshake_error(error: std::io::Error) -> TransportError 
     }
 }
 
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, TransportError> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
+fn parse_certificates(
+    path: &Path,
+    pem: &[u8],
+) -> Result<Vec<CertificateDer<'static>>, TransportError> {
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem)
+        .collect::<Result<_, _>>()
         .map_err(describe_error(path))?;
     if certificates.is_empty() {
         return Err(describe_error(path)("it holds no PEM certificate"));

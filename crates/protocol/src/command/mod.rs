@@ -21,7 +21,7 @@ use search::SearchParser;
 use table::{CommandSpec, Kind, take_command};
 use vecgraft_model::{CommandError, DataCommand, Position, ReadCommand, SearchRequest};
 
-pub use node::{NodeCommand, SentinelQuery};
+pub use node::{ConfigChange, NodeCommand, SentinelQuery, SlowLogCommand};
 pub use session::{Credentials, SessionCommand};
 pub use table::Role;
 
@@ -40,6 +40,8 @@ pub struct Request {
     pub command: Command,
     /// Set by `WITHPOSITION`: its `MIN`, or position 0 without one.
     pub min_position: Option<Position>,
+    /// With its subcommand, as in the command table.
+    pub name: &'static str,
     pub required_role: Role,
 }
 
@@ -59,7 +61,7 @@ impl CommandParser {
                 false => 0,
             }));
         }
-        let (&CommandSpec(_, required_role, _, kind), ref mut arguments) =
+        let (&CommandSpec(name, required_role, _, kind), ref mut arguments) =
             take_command(&mut arguments)?;
         let command = match kind {
             Kind::Search => {
@@ -81,6 +83,7 @@ impl CommandParser {
         Ok(Request {
             command,
             min_position,
+            name,
             required_role,
         })
     }

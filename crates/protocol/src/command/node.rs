@@ -1,12 +1,29 @@
 //! Parses the commands that report on, or operate, the node and its cluster.
 
-use super::arguments::{Arguments, create_unsupported_error};
+use super::arguments::{Arguments, create_unsupported_error, create_value_error};
 use bytes::Bytes;
 use std::time::Duration;
 use vecgraft_model::{CommandError, NodeAddress};
 
 /// Each pattern is compiled on an event loop, which takes up to 2 ms.
 const MAX_CONFIG_PATTERN_COUNT: usize = 64;
+/// An entry takes up to 8 KB.
+const MAX_SLOW_LOG_ENTRY_COUNT: usize = 1024;
+/// As in Redis.
+const DEFAULT_SLOW_LOG_REPLY_COUNT: i64 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum SlowLogCommand {
+    Get { max_count: usize },
+    Count,
+    Reset,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ConfigChange {
+    SlowLogThresholdUs(i64),
+    SlowLogEntryLimit(usize),
+}
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum SentinelQuery {
@@ -33,6 +50,8 @@ pub enum NodeCommand {
     GetConfig {
         patterns: Vec<Bytes>,
     },
+    SetConfig(Vec<ConfigChange>),
+    SlowLog(SlowLogCommand),
     ListModules,
     /// `service_name` is `None` only for `SentinelQuery::Masters`.
     Sentinel {
@@ -128,6 +147,39 @@ pub(super) fn parse_get_config(arguments: &mut Arguments) -> ParsedCommand {
         )));
     }
     Ok(NodeCommand::GetConfig { patterns })
+}
+
+pub(super) fn parse_set_config(arguments: &mut Arguments) -> ParsedCommand {
+    let mut changes = Vec::new();
+    while changes.is_empty() || !arguments.is_empty() {
+        let parameter = arguments.take_borrowed("parameter")?;
+        changes.push(match &parameter.to_ascii_lowercase()[..] {
+            b"slowlog-log-slower-than" => ConfigChange::SlowLogThresholdUs(
+                arguments.take_number("slowlog-log-slower-than", -1..=i64::MAX)?,
+            ),
+            b"slowlog-max-len" => ConfigChange::SlowLogEntryLimit(
+                arguments.take_number("slowlog-max-len", 0..=MAX_SLOW_LOG_ENTRY_COUNT)?,
+            ),
+            _ => {
+                let expected = "slowlog-log-slower-than or slowlog-max-len; the others are flags";
+                return Err(create_value_error(
+                    "CONFIG SET parameter",
+                    parameter,
+                    expected,
+                ));
+            }
+        });
+    }
+    Ok(NodeCommand::SetConfig(changes))
+}
+
+pub(super) fn parse_get_slow_log(arguments: &mut Arguments) -> ParsedCommand {
+    let count = match arguments.is_empty() {
+        true => DEFAULT_SLOW_LOG_REPLY_COUNT,
+        false => arguments.take_number("count", -1..=i64::MAX)?,
+    };
+    let max_count = usize::try_from(count).unwrap_or(usize::MAX);
+    Ok(NodeCommand::SlowLog(SlowLogCommand::Get { max_count }))
 }
 
 pub(super) fn parse_sentinel(arguments: &mut Arguments, query: SentinelQuery) -> ParsedCommand {

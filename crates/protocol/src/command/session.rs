@@ -18,6 +18,8 @@ pub enum SessionCommand {
     NoOperation,
     Unwatch,
     Quit,
+    Reset,
+    GetUserName,
     Auth(Credentials),
     Hello {
         /// The requested version, which may be unsupported.

@@ -3,19 +3,35 @@
 use super::arguments::{Arguments, create_unsupported_error, create_value_error};
 use super::unsupported::create_unknown_command_error;
 use super::{
-    Command, NodeCommand, SentinelQuery, SessionCommand, aggregate, data, hybrid, node, session,
+    Command, NodeCommand, SentinelQuery, SessionCommand, SlowLogCommand, aggregate, data, hybrid,
+    node, session,
 };
 use hashbrown::HashMap;
 use std::sync::LazyLock;
 use vecgraft_model::{CommandError, ExpiryTime, ReadCommand, WriteCommand};
 
 /// The least authority that a command needs. Each role includes those before it.
-#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Role {
+    #[default]
     Unauthenticated,
     ReadOnly,
     ReadWrite,
     Operator,
+}
+
+impl Role {
+    /// In ascending order. `role as usize` is an index into it.
+    pub const ALL: [Self; 4] = [
+        Self::Unauthenticated,
+        Self::ReadOnly,
+        Self::ReadWrite,
+        Self::Operator,
+    ];
+
+    pub fn get_name(self) -> &'static str {
+        ["unauthenticated", "read-only", "read-write", "operator"][self as usize]
+    }
 }
 
 /// The data that a command reads or writes.
@@ -78,7 +94,7 @@ static COMMANDS: &[CommandSpec] = {
         Spec("SCAN",           ReadOnly,  Keyspace,      Read(data::parse_scan)),
         Spec("KEYS",           ReadOnly,  Keyspace,      Read(data::parse_keys)),
         Spec("DBSIZE",         ReadOnly,  Keyspace,      Read(|_| Ok(ReadCommand::DatabaseSize))),
-        Spec("DEBUG DIGEST",   ReadOnly,  Keyspace,      Read(|_| Ok(ReadCommand::Digest))),
+        Spec("DEBUG DIGEST",   Operator,  Keyspace,      Read(|_| Ok(ReadCommand::Digest))),
 
         Spec("HSET",           ReadWrite, FirstArgument, Write(|arguments| data::parse_hash_set(arguments, false))),
         Spec("HMSET",          ReadWrite, FirstArgument, Write(|arguments| data::parse_hash_set(arguments, true))),
@@ -96,14 +112,14 @@ static COMMANDS: &[CommandSpec] = {
         Spec("PERSIST",        ReadWrite, FirstArgument, Write(data::parse_persist)),
         Spec("WITHVERSION",    ReadWrite, Nested,        Write(parse_versioned_write)),
         Spec("_UNCHANGED",     ReadWrite, Keyspace,      Write(data::parse_unchanged_check)),
-        Spec("FLUSHALL",       ReadWrite, Keyspace,      Write(data::parse_flush_all)),
-        Spec("FLUSHDB",        ReadWrite, Keyspace,      Write(data::parse_flush_all)),
-        Spec("FT.CREATE",      ReadWrite, Catalog,       Write(data::parse_create_index)),
-        Spec("FT.ALTER",       ReadWrite, Catalog,       Write(super::create_index::parse_alter_index)),
-        Spec("FT.DROPINDEX",   ReadWrite, Keyspace,      Write(data::parse_drop_index)),
-        Spec("FT.ALIASADD",    ReadWrite, Catalog,       Write(|arguments| data::parse_set_alias(arguments, false))),
-        Spec("FT.ALIASUPDATE", ReadWrite, Catalog,       Write(|arguments| data::parse_set_alias(arguments, true))),
-        Spec("FT.ALIASDEL",    ReadWrite, Catalog,       Write(data::parse_delete_alias)),
+        Spec("FLUSHALL",       Operator,  Keyspace,      Write(data::parse_flush_all)),
+        Spec("FLUSHDB",        Operator,  Keyspace,      Write(data::parse_flush_all)),
+        Spec("FT.CREATE",      Operator,  Catalog,       Write(data::parse_create_index)),
+        Spec("FT.ALTER",       Operator,  Catalog,       Write(super::create_index::parse_alter_index)),
+        Spec("FT.DROPINDEX",   Operator,  Keyspace,      Write(data::parse_drop_index)),
+        Spec("FT.ALIASADD",    Operator,  Catalog,       Write(|arguments| data::parse_set_alias(arguments, false))),
+        Spec("FT.ALIASUPDATE", Operator,  Catalog,       Write(|arguments| data::parse_set_alias(arguments, true))),
+        Spec("FT.ALIASDEL",    Operator,  Catalog,       Write(data::parse_delete_alias)),
 
         Spec("MULTI",          ReadOnly,  NoData, Transaction(&Command::Multi)),
         Spec("EXEC",           ReadOnly,  NoData, Transaction(&Command::Exec)),
@@ -112,6 +128,8 @@ static COMMANDS: &[CommandSpec] = {
         Spec("AUTH",     Unauthenticated, NoData, Session(session::parse_auth)),
         Spec("HELLO",    Unauthenticated, NoData, Session(session::parse_hello)),
         Spec("QUIT",     Unauthenticated, NoData, Session(|_| Ok(SessionCommand::Quit))),
+        Spec("RESET",    Unauthenticated, NoData, Session(|_| Ok(SessionCommand::Reset))),
+        Spec("ACL WHOAMI",     ReadOnly,  NoData, Session(|_| Ok(SessionCommand::GetUserName))),
         Spec("PING",           ReadOnly,  NoData, Session(|arguments| Ok(SessionCommand::Ping(arguments.take_optional().cloned())))),
         Spec("ECHO",           ReadOnly,  NoData, Session(|arguments| arguments.take_bytes("message").map(SessionCommand::Echo))),
         Spec("UNWATCH",        ReadOnly,  NoData, Session(|_| Ok(SessionCommand::Unwatch))),
@@ -136,6 +154,10 @@ static COMMANDS: &[CommandSpec] = {
         Spec("NODES",          ReadOnly,  NoData, Node(|_| Ok(NodeCommand::ListNodes))),
         Spec("WAIT",           ReadOnly,  NoData, Node(node::parse_wait)),
         Spec("CONFIG GET",     ReadOnly,  NoData, Node(node::parse_get_config)),
+        Spec("CONFIG SET",     Operator,  NoData, Node(node::parse_set_config)),
+        Spec("SLOWLOG GET",    Operator,  NoData, Node(node::parse_get_slow_log)),
+        Spec("SLOWLOG LEN",    Operator,  NoData, Node(|_| Ok(NodeCommand::SlowLog(SlowLogCommand::Count)))),
+        Spec("SLOWLOG RESET",  Operator,  NoData, Node(|_| Ok(NodeCommand::SlowLog(SlowLogCommand::Reset)))),
         Spec("MODULE LIST",    ReadOnly,  NoData, Node(|_| Ok(NodeCommand::ListModules))),
         Spec("INIT",           Operator,  NoData, Node(|_| Ok(NodeCommand::Initialize))),
         Spec("FAILOVER",       Operator,  NoData, Node(node::parse_failover)),
@@ -193,8 +215,10 @@ pub(super) fn take_command<'a>(
 
 fn parse_versioned_write(request: &mut Arguments) -> Result<WriteCommand, CommandError> {
     let version = request.take_number("version", 0..=i64::MAX as u64)?;
-    let (CommandSpec(name, _, keys, kind), mut arguments) = take_command(request)?;
-    if let (Keys::FirstArgument | Keys::AllArguments, Kind::Write(parse_write)) = (keys, kind)
+    let (CommandSpec(name, role, keys, kind), mut arguments) = take_command(request)?;
+    // Only the role of `WITHVERSION` is enforced, so the nested command must need no higher one.
+    if let (Role::ReadWrite, Keys::FirstArgument | Keys::AllArguments, Kind::Write(parse_write)) =
+        (role, keys, kind)
         && let command = Box::new(parse_write(&mut arguments)?)
         && command.list_keys().len() == 1
     {
@@ -238,7 +262,14 @@ mod tests {
             let Kind::Write(parse_write) = kind else {
                 continue;
             };
-            assert!(*role >= Role::ReadWrite, "{name}");
+            let is_unbounded =
+                matches!(keys, Keys::Keyspace | Keys::Catalog) && *name != "_UNCHANGED";
+            let expected_role = if is_unbounded {
+                Role::Operator
+            } else {
+                Role::ReadWrite
+            };
+            assert_eq!(*role, expected_role, "{name}");
             let command = (1..=3)
                 .rev()
                 .map(|count| &numbers[..count])

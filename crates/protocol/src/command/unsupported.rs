@@ -22,7 +22,6 @@ pub(super) fn create_unknown_command_error(name: &Keyword) -> CommandError {
             "Redis Cluster is not supported; use Sentinel discovery"
         }
         "SYNC" | "PSYNC" | "REPLCONF" => "Redis replication is not supported; use --replica-of",
-        "ACL" => "users are not supported; use --password-file",
         name if name.starts_with("JSON.") => {
             "JSON documents are not supported; every key holds a hash"
         }

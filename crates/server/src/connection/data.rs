@@ -24,6 +24,7 @@ impl<B: Backend> Connection<B> {
         let shape = (read.get_cursor_options()).map_or(shape, |options| ReplyShape::Cursor {
             reports_position,
             options,
+            user_name: self.user.name.clone(),
         });
         let shape = match &read {
             ReadCommand::Watch { keys } => match self.watches.add_keys(keys) {

@@ -3,6 +3,7 @@
 //! Invariants: writes are submitted without waiting for their results. Any other command that looks
 //! at the node first waits for the connection's earlier writes, and so sees them.
 
+mod authorization;
 mod channel;
 mod data;
 mod input_buffer;
@@ -15,6 +16,7 @@ mod subscriptions;
 mod transaction;
 mod watch;
 
+use crate::access::User;
 use crate::backend::Backend;
 use crate::clients::Registration;
 use crate::node_commands::{NodeReply, may_hand_over};
@@ -35,7 +37,7 @@ use transaction::QueuedTransaction;
 use vecgraft_model::{CommandError, DataCommand, Reply};
 use vecgraft_protocol::{
     Command, CommandParser, NodeCommand, ProtocolError, Request, RequestLimits, RequestParser,
-    Role, SessionCommand,
+    SessionCommand,
 };
 
 pub use machine::AUTHENTICATION_TIMEOUT;
@@ -50,6 +52,7 @@ struct Connection<B: Backend> {
     server: Arc<Server<B>>,
     channel: Channel<B>,
     session: B::Session,
+    user: Arc<User>,
     request_parser: RequestParser,
     command_parser: CommandParser,
     arguments: Vec<Bytes>,
@@ -98,14 +101,15 @@ impl<B: Backend> Connection<B> {
             client_id: registration.client.id,
             establishment_bound,
             knows_all_writes: !B::WATCHES_CLIENT_INPUT,
-            requires_password: server.settings.password.is_some(),
+            requires_password: server.settings.access.requires_password(),
             output_timeout: server.settings.client_output_timeout,
         };
         let machine = ConnectionMachine::new(config, Instant::now());
-        let handshake = secure_socket(stream.try_into()?, server.settings.tls.as_ref());
+        let handshake = secure_socket(stream.try_into()?, server.settings.access.tls.as_ref());
         let socket = tokio::time::timeout(AUTHENTICATION_TIMEOUT, handshake).await??;
         Ok(Self {
             channel: Channel::new(server.clone(), socket, registration, machine),
+            user: server.settings.access.get_initial_user(),
             server,
             session: B::Session::default(),
             request_parser: RequestParser::default(),
@@ -326,8 +330,10 @@ impl<B: Backend> Connection<B> {
         }
         self.arguments.clear();
         self.arguments.shrink_to(RETAINED_ARGUMENT_COUNT);
-        if let Some(refusal) = self.find_refusal(&request) {
-            self.channel.replies.get_writer().write_error(refusal);
+        if let Some(refusal) = (self.find_role_refusal(&request))
+            .or_else(|| self.find_refusal(&request).map(String::from))
+        {
+            self.refuse_request(&request, refusal);
             return Ok(());
         }
         if self.transaction.is_some() {
@@ -362,7 +368,7 @@ impl<B: Backend> Connection<B> {
 
     /// Returns the error line for a request that the connection's state does not allow.
     fn find_refusal(&self, request: &Result<Request, CommandError>) -> Option<&'static str> {
-        use SessionCommand::{Ping, Quit, Subscribe, Unsubscribe};
+        use SessionCommand::{Ping, Quit, Reset, Subscribe, Unsubscribe};
         let session_command = match request {
             Ok(Request {
                 command: Command::Session(command),
@@ -370,11 +376,6 @@ impl<B: Backend> Connection<B> {
             }) => Some(command),
             _ => None,
         };
-        if !self.channel.machine.is_authenticated()
-            && !matches!(request, Ok(request) if request.required_role == Role::Unauthenticated)
-        {
-            return Some("NOAUTH Authentication required.");
-        }
         if let Ok(Request {
             command: Command::Data(DataCommand::Write(write)),
             ..
@@ -386,10 +387,10 @@ impl<B: Backend> Connection<B> {
         let is_allowed = !self.is_in_resp2_subscriber_mode()
             || matches!(
                 session_command,
-                Some(Subscribe { .. } | Unsubscribe { .. } | Ping(_) | Quit)
+                Some(Subscribe { .. } | Unsubscribe { .. } | Ping(_) | Quit | Reset)
             );
         (!is_allowed).then_some(
-            "ERR only (P)SUBSCRIBE, (P)UNSUBSCRIBE, PING and QUIT are allowed while subscribed",
+            "ERR only (P)SUBSCRIBE, (P)UNSUBSCRIBE, PING, QUIT and RESET are allowed while subscribed",
         )
     }
 
@@ -404,6 +405,9 @@ impl<B: Backend> Connection<B> {
         }
         let client_id = self.channel.get_client().id;
         let is_shutdown = matches!(command, NodeCommand::Shutdown);
+        let is_blocking = matches!(command, NodeCommand::Wait { .. });
+        let (logged_command, start_time) =
+            ((!is_blocking).then(|| encoded.clone()), Instant::now());
         let reply = B::execute_node_command(
             &self.server,
             &mut self.session,
@@ -413,6 +417,8 @@ impl<B: Backend> Connection<B> {
             encoded,
         )
         .await?;
+        let (commands, client) = (logged_command.as_slice(), Some(self.channel.get_client()));
+        (self.server.slow_log).record_request(commands, start_time.elapsed(), client);
         match reply {
             // Redis clients take any reply to `SHUTDOWN` for a failure.
             Ok(_) if is_shutdown => return Err(CloseReason::CloseRequested),

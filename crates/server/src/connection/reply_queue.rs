@@ -6,6 +6,7 @@ use crate::clients::LARGE_BUFFER_BYTES;
 use crate::reply_shape::{
     MAX_WRITE_REPLY_BYTES, ReplyShape, count_reply_bytes, discard_large_replies,
 };
+use crate::requester::EncodedCommands;
 use futures_util::FutureExt;
 use std::collections::VecDeque;
 use std::task::{Context, Poll};
@@ -50,6 +51,8 @@ fn allocate_reply(buffer: &mut Vec<u8>, reply_bytes: usize) {
 pub struct ReplyQueue<Write> {
     pub version: RespVersion,
     pub output: OutputBuffer,
+    /// The oldest pending write if none preceded it, for `SLOWLOG`. The others also wait for their pipeline.
+    pub first_write: EncodedCommands,
     pending: VecDeque<PendingReply<Write>>,
     /// The result of the oldest pending write, and the size of its reservation, while it waits for capacity in the budget.
     unencoded_result: Option<(Result<TransactionResult, CommandError>, usize)>,
@@ -69,6 +72,7 @@ impl<Write> Default for ReplyQueue<Write> {
         Self {
             version: RespVersion::default(),
             output: OutputBuffer::default(),
+            first_write: EncodedCommands::new(),
             pending: VecDeque::new(),
             unencoded_result: None,
             deferred_bytes: 0,

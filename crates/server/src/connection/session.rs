@@ -1,17 +1,11 @@
 //! Executes the commands that read or change only their own connection.
 
-use super::machine::Event;
 use super::{CloseReason, Connection};
 use crate::backend::Backend;
 use crate::cursors::{delete_cursor, read_cursor};
 use crate::node_commands::{REDIS_VERSION, list_modules};
-use crate::requester::{Requester, WaitReason};
-use std::time::{Duration, Instant};
 use vecgraft_model::Reply;
-use vecgraft_protocol::{Credentials, RespVersion, SessionCommand, build_map, build_text};
-
-/// Slows down guessing, which a pipeline would otherwise do at the speed of the parser.
-const WRONG_PASSWORD_DELAY: Duration = Duration::from_millis(100);
+use vecgraft_protocol::{Credentials, RespVersion, Role, SessionCommand, build_map, build_text};
 
 /// Returns the reply to a command that depends on no state, and so is allowed inside `MULTI`.
 pub(super) fn create_stateless_reply(command: &SessionCommand) -> Option<Reply> {
@@ -49,6 +43,8 @@ impl<B: Backend> Connection<B> {
                 self.write_reply(&Reply::OK);
                 return Err(CloseReason::CloseRequested);
             }
+            SessionCommand::Reset => return self.reset_connection().await,
+            SessionCommand::GetUserName => build_text(&self.user.name),
             SessionCommand::Auth(credentials) => {
                 match self.authenticate_client(&credentials).await? {
                     true => Reply::OK,
@@ -65,9 +61,11 @@ impl<B: Backend> Connection<B> {
             SessionCommand::ReadCursor {
                 cursor_id,
                 page_row_count,
-            } => read_cursor(cursor_id, page_row_count).unwrap_or_else(Reply::Error),
+            } => {
+                read_cursor(cursor_id, &self.user.name, page_row_count).unwrap_or_else(Reply::Error)
+            }
             SessionCommand::DeleteCursor(cursor_id) => {
-                delete_cursor(cursor_id).unwrap_or_else(Reply::Error)
+                delete_cursor(cursor_id, &self.user.name).unwrap_or_else(Reply::Error)
             }
             SessionCommand::GetClientId => Reply::Integer(client.id as i64),
             SessionCommand::GetClientInfo => build_text(client.format_line()),
@@ -100,35 +98,16 @@ impl<B: Backend> Connection<B> {
         Ok(())
     }
 
-    /// Returns false, after writing the error reply, if `credentials` are not accepted.
-    async fn authenticate_client(
-        &mut self,
-        credentials: &Credentials,
-    ) -> Result<bool, CloseReason> {
-        let is_default_user = credentials
-            .username
-            .as_ref()
-            .is_none_or(|name| name == "default");
-        let Some(password) = &self.server.settings.password else {
-            // As in Redis, the default user without a password accepts any, if it is named.
-            let is_accepted = is_default_user && credentials.username.is_some();
-            if !is_accepted {
-                self.write_invalid("AUTH was sent, but this node has no --password-file");
-            }
-            return Ok(is_accepted);
-        };
-        if password.is_match(&credentials.password) && is_default_user {
-            self.channel
-                .machine
-                .handle_event(Event::Authenticated, Instant::now());
-            return Ok(true);
-        }
-        self.channel
-            .wait_for(WaitReason::Other, tokio::time::sleep(WRONG_PASSWORD_DELAY))
-            .await?;
-        let message = "WRONGPASS invalid username-password pair or user is disabled.";
-        self.channel.replies.get_writer().write_error(message);
-        Ok(false)
+    /// Returns the connection to the state in which it was accepted.
+    async fn reset_connection(&mut self) -> Result<(), CloseReason> {
+        self.channel.finish_writes().await?;
+        (self.transaction, self.subscriptions) = (None, None);
+        self.watches = Default::default();
+        self.channel.replies.version = RespVersion::Resp2;
+        self.channel.get_client().labels.lock().name.clear();
+        self.deauthenticate_client();
+        self.write_reply(&Reply::Status("RESET"));
+        Ok(())
     }
 
     async fn execute_hello(
@@ -153,9 +132,9 @@ impl<B: Backend> Connection<B> {
         {
             return Ok(());
         }
-        if !self.channel.machine.is_authenticated() {
+        if self.user.get_role() == Role::Unauthenticated {
             let message =
-                "NOAUTH HELLO needs an authenticated client, or the option AUTH default <password>";
+                "NOAUTH HELLO needs an authenticated client, or the option AUTH <user> <password>";
             self.channel.replies.get_writer().write_error(message);
             return Ok(());
         }

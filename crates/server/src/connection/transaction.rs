@@ -7,7 +7,7 @@ use crate::reply_shape::{ReplyShape, ReplySlot};
 use crate::requester::{EncodedCommands, ReadRequest};
 use bytes::Bytes;
 use vecgraft_model::{CommandError, DataCommand, Position, ReadCommand, Reply, Transaction};
-use vecgraft_protocol::{Command, Request, RequestLimits, SessionCommand};
+use vecgraft_protocol::{Command, Request, RequestLimits, Role, SessionCommand};
 
 /// Bounds the time for which one transaction occupies the pipeline.
 const MAX_COMMAND_COUNT: usize = 100_000;
@@ -18,6 +18,8 @@ pub struct QueuedTransaction {
     encoded: EncodedCommands,
     slots: Vec<ReplySlot>,
     min_position: Option<Position>,
+    /// The highest role that a queued command needs, and the name of that command.
+    requirement: (Role, &'static str),
     request_bytes: usize,
     argument_count: usize,
     /// Set once a command was refused. Nothing is kept from then on.
@@ -28,6 +30,17 @@ impl QueuedTransaction {
     pub fn count_request(&mut self, arguments: &[Bytes]) {
         self.request_bytes += arguments.iter().map(Bytes::len).sum::<usize>();
         self.argument_count += arguments.len();
+    }
+
+    pub fn get_requirement(&self) -> (Role, &'static str) {
+        self.requirement
+    }
+
+    fn abort(&mut self) {
+        *self = Self {
+            is_aborted: true,
+            ..Self::default()
+        };
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -42,7 +55,8 @@ impl QueuedTransaction {
         Request {
             command,
             min_position,
-            ..
+            name,
+            required_role,
         }: Request,
         encoded: Bytes,
     ) -> Result<(), CommandError> {
@@ -90,11 +104,29 @@ impl QueuedTransaction {
             )
         })?);
         self.min_position = self.min_position.max(min_position);
+        self.requirement = self.requirement.max((required_role, name));
         Ok(())
     }
 }
 
 impl<B: Backend> Connection<B> {
+    /// Writes the error line `refusal`. A transaction in progress can then no longer be executed.
+    pub(super) fn refuse_request(
+        &mut self,
+        request: &Result<Request, CommandError>,
+        mut refusal: String,
+    ) {
+        match (&mut self.transaction, request) {
+            (None, _) => {}
+            (Some(_), Ok(request)) if request.command == Command::Exec => {
+                (self.transaction, self.watches) = Default::default();
+                refusal.insert_str(0, "EXECABORT Transaction discarded because of: ");
+            }
+            (Some(transaction), _) => transaction.abort(),
+        }
+        self.channel.replies.get_writer().write_error(refusal);
+    }
+
     pub(super) async fn execute_in_transaction(
         &mut self,
         request: Result<Request, CommandError>,
@@ -121,7 +153,7 @@ impl<B: Backend> Connection<B> {
                 return Ok(());
             }
             Ok(Request {
-                command: Command::Session(command @ SessionCommand::Quit),
+                command: Command::Session(command @ (SessionCommand::Quit | SessionCommand::Reset)),
                 ..
             }) => {
                 return self.execute_session_command(command).await;
@@ -140,10 +172,7 @@ impl<B: Backend> Connection<B> {
                 match request.and_then(|request| transaction.queue_request(request, encoded)) {
                     Ok(()) => self.write_reply(&Reply::Status("QUEUED")),
                     Err(error) => {
-                        transaction = QueuedTransaction {
-                            is_aborted: true,
-                            ..Default::default()
-                        };
+                        transaction.abort();
                         self.write_reply(&Reply::Error(error));
                     }
                 }

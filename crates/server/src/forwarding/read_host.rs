@@ -187,6 +187,7 @@ fn parse_read(read: &ForwardedRead) -> Result<ReadRequest, CommandError> {
     };
     Ok(ReadRequest {
         reads: reads.collect::<Result<_, _>>()?,
+        encoded: read.request.commands.iter().cloned().collect(),
         shape,
         ..ReadRequest::default()
     })

@@ -85,6 +85,7 @@ impl ForwardingSession {
             return Ok(false);
         };
         record_forwarded_batch();
+        let start_time = Instant::now();
         let execution = async {
             let mut outcomes = link.execute_batch(batch).await?.outcomes;
             // An error, such as one about memory, may not hold for this node.
@@ -105,9 +106,12 @@ impl ForwardingSession {
             .await?
             .unwrap_or_default();
         tickets.into_iter().for_each(Ticket::finish);
-        let answers = outcomes
-            .into_iter()
-            .map_while(|outcome| self.deferred.answer_read(requester, outcome, false).ok());
+        let duration = start_time.elapsed();
+        let answers = outcomes.into_iter().map_while(|outcome| {
+            let request = self.deferred.answer_read(requester, outcome, false).ok()?;
+            (server.slow_log).record_request(&request.encoded, duration, requester.find_client());
+            Some(())
+        });
         let answered_count = answers.count() as u64;
         record_forwarded_batch();
         state

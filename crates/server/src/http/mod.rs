@@ -1,11 +1,13 @@
 //! The HTTP port: probes for an orchestrator, Prometheus metrics and the status page.
 //!
-//! Invariant: no route changes anything, and only the two probes work without the password.
+//! Invariant: no route changes anything, and only the two probes work without the password of a user.
+//! The other routes show what `INFO` and `NODES` show, so every role may read them.
 
 mod prometheus;
 
 pub use prometheus::{MetricsText, write_process_metrics};
 
+use crate::access::WRONG_PASSWORD_DELAY;
 use crate::connection::secure_socket;
 use crate::listener::accept_socket;
 use crate::node_commands::format_nodes_as_json;
@@ -84,9 +86,17 @@ async fn serve_connection<B>(server: Arc<Server<B>>, stream: TcpStream) -> anyho
 where
     Server<B>: StatusPages,
 {
-    let socket = TokioIo::new(secure_socket(stream, server.settings.tls.as_ref()).await?);
+    let socket = TokioIo::new(secure_socket(stream, server.settings.access.tls.as_ref()).await?);
     let service = hyper::service::service_fn(|request| {
-        std::future::ready(Ok::<_, Infallible>(route_request(&server, &request)))
+        let response = route_request(&server, &request);
+        let is_wrong_password = response.status() == StatusCode::UNAUTHORIZED
+            && request.headers().contains_key(header::AUTHORIZATION);
+        async move {
+            if is_wrong_password {
+                tokio::time::sleep(WRONG_PASSWORD_DELAY).await;
+            }
+            Ok::<_, Infallible>(response)
+        }
     });
     let mut builder = http1::Builder::new();
     builder
@@ -144,10 +154,10 @@ where
 }
 
 fn is_authorized<B>(server: &Server<B>, headers: &HeaderMap) -> bool {
-    let Some(password) = &server.settings.password else {
-        return true;
-    };
-    extract_password(headers).is_some_and(|candidate| password.is_match(&candidate))
+    let access = &server.settings.access;
+    !access.requires_password()
+        || extract_password(headers)
+            .is_some_and(|password| access.find_user(None, &password).is_some())
 }
 
 /// Accepts a bearer token, or basic authentication with any user name.

@@ -84,6 +84,11 @@ pub fn write_server_section<B, Status>(text: &mut InfoText, server: &Server<B>, 
     text.write_field("tcp_port", server.port);
     text.write_field("uptime_in_seconds", server.start_time.elapsed().as_secs());
     text.write_field("thread_count", server.event_loops.len());
+    let access = &server.settings.access;
+    text.write_field("credentials_reload_count", access.get_reload_count());
+    if let Some(error) = access.get_reload_error() {
+        text.write_field("credentials_error", error);
+    }
 }
 
 pub fn write_modules_section<B, Status>(text: &mut InfoText, _: &Server<B>, _: &Status) {
@@ -145,6 +150,7 @@ pub fn write_process_statistics<B>(text: &mut InfoText, server: &Server<B>) {
             server.sum_latencies(kind).get_count(),
         );
     }
+    text.write_field("slow_command_count", server.slow_log.count_slow_commands());
     let admission = &server.admission;
     text.write_field(
         "load",

@@ -55,6 +55,8 @@ pub async fn execute_node_command(
         NodeCommand::Role => describe_role(server, &client),
         NodeCommand::Time => process::get_time(),
         NodeCommand::GetConfig { patterns } => process::get_config(server, &patterns),
+        NodeCommand::SetConfig(changes) => process::set_config(server, &changes),
+        NodeCommand::SlowLog(command) => server.slow_log.execute_command(command),
         NodeCommand::ListModules => list_modules(),
         NodeCommand::Sentinel {
             query,

@@ -4,7 +4,7 @@ use crate::server::Server;
 use bytes::Bytes;
 use std::time::SystemTime;
 use vecgraft_model::{GlobPattern, Reply};
-use vecgraft_protocol::{build_map, build_text};
+use vecgraft_protocol::{ConfigChange, build_map, build_text};
 
 pub fn list_clients<B>(server: &Server<B>) -> String {
     let clients = server.clients.list_clients();
@@ -25,6 +25,18 @@ pub fn get_time() -> Reply {
     ])
 }
 
+pub fn set_config<B>(server: &Server<B>, changes: &[ConfigChange]) -> Reply {
+    for change in changes {
+        match *change {
+            ConfigChange::SlowLogThresholdUs(threshold_us) => {
+                server.slow_log.set_threshold_us(threshold_us)
+            }
+            ConfigChange::SlowLogEntryLimit(limit) => server.slow_log.set_entry_limit(limit),
+        }
+    }
+    Reply::OK
+}
+
 /// Reports the Redis parameters that have a counterpart here. `redis-benchmark` reads the first two.
 pub fn get_config<B>(server: &Server<B>, patterns: &[Bytes]) -> Reply {
     let parameters = [
@@ -36,6 +48,14 @@ pub fn get_config<B>(server: &Server<B>, patterns: &[Bytes]) -> Reply {
         ("maxmemory", build_text(server.settings.max_memory_bytes)),
         ("maxmemory-policy", build_text("noeviction")),
         ("port", build_text(server.port)),
+        (
+            "slowlog-log-slower-than",
+            build_text(server.slow_log.get_threshold_us()),
+        ),
+        (
+            "slowlog-max-len",
+            build_text(server.slow_log.get_entry_limit()),
+        ),
     ];
     // A pattern that is too long matches nothing.
     let globs: Vec<_> = (patterns.iter())

@@ -45,9 +45,11 @@ pub async fn execute_reads(
         }
         Err(error) => Err(error),
     };
+    let duration = start_time.elapsed();
+    (server.slow_log).record_request(&request.encoded, duration, requester.find_client());
     if !matches!(result, Err(CommandError::Timeout(_))) {
         let event_loop = &server.event_loops[requester.get_loop_index()];
-        event_loop.latencies[kind as usize].record_latency(start_time.elapsed());
+        event_loop.latencies[kind as usize].record_latency(duration);
     }
     if let Err(error) = result {
         requester.write_result(&request.shape, Err(error));

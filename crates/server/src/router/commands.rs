@@ -20,6 +20,8 @@ pub(super) fn execute_router_command(
         NodeCommand::KillClient { client_id } => process::kill_client(server, client_id),
         NodeCommand::Time => process::get_time(),
         NodeCommand::GetConfig { patterns } => process::get_config(server, &patterns),
+        NodeCommand::SetConfig(changes) => process::set_config(server, &changes),
+        NodeCommand::SlowLog(command) => server.slow_log.execute_command(command),
         NodeCommand::ListModules => list_modules(),
         NodeCommand::Role => {
             let position = server.node.get_position();

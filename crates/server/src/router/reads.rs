@@ -105,14 +105,16 @@ impl RoutedReads {
         let latency = start_time.elapsed();
         for (index, outcome) in outcomes.into_iter().enumerate() {
             let position = (outcome.as_ref()).map_or(Position(0), |result| result.position);
-            let kind = match self.deferred.answer_read(requester, outcome, is_reserved) {
-                Ok(request) if request.get_single_search().is_some() => CommandKind::Search,
-                Ok(_) => CommandKind::Read,
+            let request = match self.deferred.answer_read(requester, outcome, is_reserved) {
+                Ok(request) => request,
                 Err(reply_bytes) if index == 0 => return Err(reply_bytes),
                 Err(_) => break,
             };
             self.position = self.position.max(position);
+            let kind =
+                (request.get_single_search()).map_or(CommandKind::Read, |_| CommandKind::Search);
             latencies[kind as usize].record_latency(latency);
+            (server.slow_log).record_request(&request.encoded, latency, requester.find_client());
         }
         Ok(())
     }

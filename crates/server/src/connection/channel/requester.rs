@@ -2,7 +2,7 @@
 
 use super::Channel;
 use crate::backend::Backend;
-use crate::clients::LARGE_BUFFER_BYTES;
+use crate::clients::{Client, LARGE_BUFFER_BYTES};
 use crate::reply_shape::{ReplyShape, count_reply_bytes};
 use crate::requester::{CloseReason, Requester, WaitReason};
 use std::future::poll_fn;
@@ -47,6 +47,10 @@ impl<B: Backend> Requester for Channel<B> {
 
     fn get_resp_version(&self) -> RespVersion {
         self.replies.version
+    }
+
+    fn find_client(&self) -> Option<&Client> {
+        Some(self.get_client())
     }
 
     fn get_arrival_time(&self) -> Instant {

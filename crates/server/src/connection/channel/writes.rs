@@ -38,6 +38,8 @@ impl<B: Backend> Channel<B> {
                 .await?;
         }
         let preparation = B::prepare_write(server, session, self, &request).await?;
+        let is_first = self.replies.get_pending_write_count() == 0;
+        let first_write = is_first.then(|| request.encoded.clone());
         let write = match self.admit_write().await?.or(preparation.err()) {
             Some(error) => B::PendingWrite::from_error(error),
             None => self.submit_in_order(session, request).await?,
@@ -45,6 +47,9 @@ impl<B: Backend> Channel<B> {
         if let Some(error) = write.get_refusal() {
             self.machine
                 .handle_event(Event::WriteRefused(error), Instant::now());
+        }
+        if let Some(first_write) = first_write {
+            self.replies.first_write = first_write;
         }
         self.replies.push_write(write, shape, size);
         Ok(())
@@ -118,7 +123,7 @@ impl<B: Backend> Channel<B> {
                 let read_status = || {
                     let (read_ahead_bytes, uses_tls) = (
                         self.input.get_read_ahead_bytes(),
-                        server.settings.tls.is_some(),
+                        server.settings.access.tls.is_some(),
                     );
                     let may_read_ahead =
                         read_budget(&server.clients).may_read_backlog(read_ahead_bytes, uses_tls);
@@ -190,6 +195,8 @@ impl<B: Backend> Channel<B> {
             });
             let event_loop = &self.server.event_loops[self.loop_index];
             event_loop.latencies[CommandKind::Write as usize].record_latency(now - submit_time);
+            let commands = std::mem::take(&mut self.replies.first_write);
+            (self.server.slow_log).record_request(&commands, now - submit_time, self.find_client());
         }
         Ok(())
     }

@@ -30,6 +30,8 @@ pub enum Event<'a> {
         is_blocked: bool,
     },
     Authenticated,
+    /// `RESET`, where a password is required.
+    Deauthenticated,
     WritePermitAcquired,
     /// The oldest pending write has its result.
     WriteFinished(Result<(), &'a CommandError>),

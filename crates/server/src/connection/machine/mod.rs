@@ -129,6 +129,9 @@ impl ConnectionMachine {
                 is_blocked,
             } => self.flow.record_output(byte_count, is_blocked, now),
             Event::Authenticated => self.authentication_deadline = None,
+            Event::Deauthenticated => {
+                (self.authentication_deadline).get_or_insert(now + AUTHENTICATION_TIMEOUT);
+            }
             Event::WritePermitAcquired => self.pipeline.record_write_permit(),
             Event::WriteFinished(Ok(())) => {
                 self.last_acknowledgement_time = Some(now);
