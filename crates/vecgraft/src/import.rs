@@ -2,11 +2,11 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use std::path::PathBuf;
-use vecgraft_bench::client::resp::{Reply, encode_command};
-use vecgraft_bench::client::{Connection, ConnectionOptions};
 use vecgraft_bench::dataset::Metric;
 use vecgraft_bench::dataset::files::MatrixFile;
 use vecgraft_bench::{LoadOptions, write_rows};
+use vecgraft_client::resp::{Reply, encode_command};
+use vecgraft_client::{Connection, ConnectionOptions};
 use vecgraft_model::CommandError;
 
 #[derive(Debug, clap::Args)]

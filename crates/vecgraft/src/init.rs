@@ -2,8 +2,7 @@
 
 use anyhow::Result;
 use std::time::Duration;
-use vecgraft_bench::client::ConnectionOptions;
-use vecgraft_bench::wait_until;
+use vecgraft_client::{ConnectionOptions, wait_until};
 
 /// Lets a script run the command directly after it has started the node.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);

@@ -24,7 +24,7 @@ enum Command {
     /// Run one address for a cluster: reads go to the least loaded node, writes to the primary
     Router(Box<vecgraft_server::RouterOptions>),
     /// Create a cluster from a running voter and its --voters, once in the cluster's life
-    Init(vecgraft_bench::client::ConnectionOptions),
+    Init(vecgraft_client::ConnectionOptions),
     /// Run a cluster on this machine until Ctrl-C
     Cluster(cluster::ClusterOptions),
     /// Load vectors, then add a replica with another shard count under load

@@ -1,7 +1,7 @@
 //! `vecgraft status`: the reply of `NODES` as a tree, each node below the one that feeds it.
 
 use anyhow::Result;
-use vecgraft_bench::client::ConnectionOptions;
+use vecgraft_client::ConnectionOptions;
 use vecgraft_model::{NodeRole, NodeStatus, ServingState};
 
 const HEADER: [&str; 11] = [
@@ -32,7 +32,6 @@ pub struct StatusOptions {
 pub fn run_status(options: StatusOptions) -> Result<()> {
     let reply = options
         .connection
-        .create_cluster()?
         .connect_any_node()?
         .call_command(&["NODES"])?;
     if options.json {

@@ -1,6 +1,6 @@
 //! Load generator, datasets, fault driver and history checker.
 //!
-//! This crate depends on no other vecgraft crate. It knows a node only by its command line and its
+//! This crate depends on no crate of the server. It knows a node only by its command line and its
 //! socket, so that it checks the interface and not the implementation.
 
 mod check;
@@ -19,29 +19,9 @@ pub use check::Report;
 pub use commands::{BenchCommand, run_bench};
 pub use workload::loader::{LoadOptions, write_rows};
 
-use anyhow::Result;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use summary::create_progress_bar;
-
-/// Calls `poll` until it succeeds. After `timeout`, fails with its last error.
-pub fn wait_until<T>(
-    description: &str,
-    timeout: Duration,
-    mut poll: impl FnMut() -> Result<T>,
-) -> Result<T> {
-    let start = Instant::now();
-    loop {
-        match poll() {
-            Ok(value) => return Ok(value),
-            Err(error) if start.elapsed() > timeout => {
-                return Err(error.context(format!(
-                    "timed out after {timeout:?} waiting for {description}"
-                )));
-            }
-            Err(_) => std::thread::sleep(Duration::from_millis(10)),
-        }
-    }
-}
+use vecgraft_client::wait_until;
 
 /// Parses a positive count such as `5000`, `200k` or `1.5m`.
 fn parse_count(text: &str) -> Result<u32, String> {

@@ -14,11 +14,11 @@ use anyhow::Result;
 use nix::poll::{PollFd, PollFlags, ppoll};
 use std::collections::VecDeque;
 use std::io::{ErrorKind, Write};
-use std::net::TcpStream;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
+use vecgraft_client::Stream;
 
 const MAX_WAIT_US: u64 = 5_000;
 const RECONNECT_DELAY: Duration = Duration::from_millis(2);
@@ -123,10 +123,28 @@ struct PendingRequest<Request> {
 
 struct Channel<Request> {
     connection_id: u32,
-    stream: TcpStream,
+    stream: Stream,
     unsent_bytes: Vec<u8>,
     input: ReplyBuffer,
     pending_requests: VecDeque<PendingRequest<Request>>,
+}
+
+impl<Request> Channel<Request> {
+    fn has_unsent_bytes(&self) -> bool {
+        !self.unsent_bytes.is_empty() || self.stream.has_buffered_output()
+    }
+
+    /// Reads from a readable socket, until TLS buffers no more input, which `ppoll` cannot see.
+    fn fill_input(&mut self) -> std::io::Result<()> {
+        loop {
+            match self.input.fill_from(&mut self.stream) {
+                // The socket held only a part of a TLS record.
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Ok(()) if self.stream.has_buffered_input() => {}
+                result => return result,
+            }
+        }
+    }
 }
 
 struct Driver<'a, C: Client> {
@@ -215,7 +233,9 @@ impl<C: Client> Driver<'_, C> {
             let start_us = get_time_us();
             let connection = self.cluster.connect_with_timeout(node, CONNECT_TIMEOUT);
             let stream = connection.map(|connection| connection.into_stream());
-            match stream.and_then(|stream| Ok(stream.set_nonblocking(true).map(|()| stream)?)) {
+            match stream.and_then(|stream| {
+                Ok(stream.get_socket().set_nonblocking(true).map(|()| stream)?)
+            }) {
                 Ok(stream) => self.channels.push(Channel {
                     connection_id: CONNECTION_COUNT.fetch_add(1, Relaxed) + 1,
                     stream,
@@ -309,15 +329,15 @@ impl<C: Client> Driver<'_, C> {
             }
             polled_indexes.push(index);
             let mut flags = PollFlags::POLLIN;
-            if !channel.unsent_bytes.is_empty() {
+            if channel.has_unsent_bytes() {
                 match channel.stream.write(&channel.unsent_bytes) {
                     Ok(byte_count) => drop(channel.unsent_bytes.drain(..byte_count)),
                     Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                     Err(error) => return Err(error.into()),
                 }
-                flags.set(PollFlags::POLLOUT, !channel.unsent_bytes.is_empty());
+                flags.set(PollFlags::POLLOUT, channel.has_unsent_bytes());
             }
-            descriptors.push(PollFd::new(channel.stream.as_fd(), flags));
+            descriptors.push(PollFd::new(channel.stream.get_socket().as_fd(), flags));
         }
         match ppoll(
             &mut descriptors,
@@ -350,8 +370,7 @@ impl<C: Client> Driver<'_, C> {
     }
 
     fn receive_replies(&mut self, channel_index: usize) -> Result<()> {
-        let channel = &mut self.channels[channel_index];
-        channel.input.fill_from(&channel.stream)?;
+        self.channels[channel_index].fill_input()?;
         let received_us = get_time_us();
         loop {
             let channel = &mut self.channels[channel_index];

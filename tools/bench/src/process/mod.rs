@@ -12,7 +12,7 @@ pub use launcher::{CoreSet, LaunchOptions, run_launcher};
 pub use network::Network;
 pub use nix::sys::signal::Signal;
 
-use crate::client::Cluster;
+use crate::client::{Cluster, Connector};
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
 use directories::remove_on_interrupt;
@@ -114,7 +114,10 @@ impl LocalCluster {
             Placement::Loopback { first_port } => {
                 let ports = choose_ports(&directory, first_port, process_count)?;
                 let addresses = ports.iter().map(|port| format!("127.0.0.1:{port}"));
-                (None, Cluster::new(addresses.collect(), None))
+                (
+                    None,
+                    Cluster::new(addresses.collect(), Connector::default()),
+                )
             }
             Placement::Namespaces {
                 link_mbit_per_second,
@@ -126,7 +129,10 @@ impl LocalCluster {
                     .map(|node| format!("{}:{NAMESPACE_PORT}", Network::get_ip(node)));
                 (
                     Some(network),
-                    Cluster::new(addresses.collect(), Some(password)),
+                    Cluster::new(
+                        addresses.collect(),
+                        Connector::default().with_password(password.into()),
+                    ),
                 )
             }
         };

@@ -60,7 +60,7 @@ impl Fleet {
         let remote = &options.remote;
         let connection = ConnectionOptions {
             addresses: [&remote.addresses[..], &remote.added_addresses].concat(),
-            password_file: remote.password_file.clone(),
+            access: remote.access.clone(),
         };
         let cluster = connection.discover_with_routers(&remote.router_addresses)?;
         let added_replicas = remote.addresses.len()..connection.addresses.len();

@@ -7,7 +7,6 @@ use crate::workload::WriteMix;
 use crate::workload::steady_state::SteadyStateOptions;
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use std::path::PathBuf;
 use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, clap::ValueEnum)]
@@ -173,9 +172,8 @@ pub struct RemoteOptions {
     /// Its routers
     #[arg(long = "router", value_delimiter = ',', requires = "addresses")]
     pub router_addresses: Vec<String>,
-    /// File that holds the password of the nodes
-    #[arg(long, requires = "addresses")]
-    pub password_file: Option<PathBuf>,
+    #[command(flatten)]
+    pub access: crate::client::AccessOptions,
 }
 
 impl SpikeOptions {

@@ -152,7 +152,7 @@ mod tests {
     /// before the last reply.
     fn monitor_replies(replies: &[&str]) -> Result<(Completion, u64)> {
         let listener = TcpListener::bind("127.0.0.1:0")?;
-        let cluster = Cluster::new(vec![listener.local_addr()?.to_string()], None);
+        let cluster = Cluster::new(vec![listener.local_addr()?.to_string()], Default::default());
         let monitor = TransferMonitor::start(&Arc::new(cluster), 0);
         let (mut stream, mut last_reply_us) = (listener.accept()?.0, 0);
         for reply in replies {

@@ -1,45 +1,80 @@
-//! A blocking connection, for commands outside a measurement.
+//! A blocking connection, and the one function that opens it.
 
-use super::resp::{Reply, ReplyBuffer, encode_command, parse_number};
-use anyhow::{Context, Result, bail};
+use crate::resp::{Reply, ReplyBuffer, encode_command, parse_number};
+use crate::stream::{Stream, TlsSettings};
+use anyhow::{Context, Result, bail, ensure};
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::net::{TcpStream, ToSocketAddrs};
 use std::time::Duration;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-
-pub struct Connection {
-    address: String,
-    stream: TcpStream,
-    input: ReplyBuffer,
+/// The credentials and TLS settings of `AccessOptions`. The default has neither.
+#[derive(Clone, Default)]
+pub struct Connector {
+    pub(crate) user: Option<String>,
+    pub(crate) password: Option<Vec<u8>>,
+    pub(crate) cluster_name: Option<String>,
+    pub(crate) tls: Option<TlsSettings>,
 }
 
-impl Connection {
-    /// Connects and authenticates. `timeout` limits each later read and write.
-    pub fn open(address: &str, password: Option<&str>, timeout: Duration) -> Result<Self> {
-        let stream = connect_stream(address, timeout.min(CONNECT_TIMEOUT))
+impl Connector {
+    pub fn with_password(mut self, password: Vec<u8>) -> Self {
+        self.password = Some(password);
+        self
+    }
+
+    /// Connects, authenticates and checks the cluster name. `timeout` limits each read and write.
+    pub fn connect(&self, address: &str, timeout: Duration) -> Result<Connection> {
+        let stream = Stream::open(address, self.tls.as_ref(), timeout)
             .with_context(|| format!("cannot connect to {address}"))?;
-        stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(timeout))?;
-        stream.set_write_timeout(Some(timeout))?;
-        let mut connection = Self {
+        let mut connection = Connection {
             address: address.to_owned(),
             stream,
             input: ReplyBuffer::default(),
         };
-        if let Some(password) = password {
-            connection.call_command(&["AUTH", password])?;
+        if let Some(password) = &self.password {
+            let mut command = vec![&b"AUTH"[..]];
+            command.extend(self.user.as_deref().map(str::as_bytes));
+            command.push(password);
+            connection.call_binary_command(&command)?;
+        }
+        if let Some(expected_name) = &self.cluster_name {
+            let info = connection.fetch_info()?;
+            let name = info.get_text("cluster_name");
+            ensure!(
+                name == expected_name,
+                "{address} has the cluster name {name:?}, but --cluster-name is {expected_name:?}"
+            );
         }
         Ok(connection)
     }
+}
 
-    pub fn into_stream(self) -> TcpStream {
+pub struct Connection {
+    address: String,
+    stream: Stream,
+    input: ReplyBuffer,
+}
+
+impl Connection {
+    pub fn get_address(&self) -> &str {
+        &self.address
+    }
+
+    pub fn into_stream(self) -> Stream {
         self.stream
     }
 
+    /// Replaces the limit on each wait for a reply. `None` removes it.
+    pub fn set_reply_timeout(&self, timeout: Option<Duration>) -> Result<()> {
+        Ok(self.stream.get_socket().set_read_timeout(timeout)?)
+    }
+
     pub fn send_bytes(&mut self, bytes: &[u8]) -> Result<()> {
-        (self.stream.write_all(bytes)).with_context(|| format!("cannot send to {}", self.address))
+        (self
+            .stream
+            .write_all(bytes)
+            .and_then(|()| self.stream.flush()))
+        .with_context(|| format!("cannot send to {}", self.address))
     }
 
     /// Returns the next reply, which may be `Reply::Error`.
@@ -48,7 +83,7 @@ impl Connection {
             if let Some(reply) = self.input.pop_reply()? {
                 return Ok(reply);
             }
-            match self.input.fill_from(&self.stream) {
+            match self.input.fill_from(&mut self.stream) {
                 Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
                 result => result.with_context(|| format!("no reply from {}", self.address))?,
             }
@@ -104,14 +139,6 @@ impl Connection {
         let (position, digest) = reply.split_position()?;
         Ok((position, digest.get_text()?.to_owned()))
     }
-}
-
-fn connect_stream(address: &str, timeout: Duration) -> std::io::Result<TcpStream> {
-    let mut result = Err(std::io::ErrorKind::AddrNotAvailable.into());
-    for socket_address in address.to_socket_addrs()? {
-        result = result.or_else(|_| TcpStream::connect_timeout(&socket_address, timeout));
-    }
-    result
 }
 
 /// The fields of an `INFO` reply.
