@@ -35,4 +35,4 @@ because the store cannot evict anyone.
 
 The test of partial requests expected the last client to be closed. With eviction of the largest, equal clients tie, so it now counts them.
 
-Large requests and replies were later [reserved before their allocation](bug-large-replies-kill-full-node.md#the-kinds-together).
+Large requests and replies were later [reserved before their allocation](bugs/large-replies-kill-full-node.md#the-kinds-together).

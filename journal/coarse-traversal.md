@@ -3,9 +3,9 @@
 ## Problem
 
 Under `IP`, recall was 0.72 beside 30 groups of 1,500 long near-duplicates, 0.59 with a filter, and as low as 0.05 in a small topic with
-one huge element. Searches had five remedies for such data: [lifted traversals](bug-16-hubs-end-searches.md) past up to four hubs, one past a
-[wide hub](bug-loose-cluster-ends-search.md), a rule for long hubs, [a beam of long vectors](graph-audit.md), and
-[a detector of ignored elements](bug-scans-beside-long-clusters.md) that started a scan.
+one huge element. Searches had five remedies for such data: [lifted traversals](bugs/16-hubs-end-searches.md) past up to four hubs, one past a
+[wide hub](bugs/loose-cluster-ends-search.md), a rule for long hubs, [a beam of long vectors](graph-audit.md), and
+[a detector of ignored elements](bugs/scans-beside-long-clusters.md) that started a scan.
 
 `experiments/recall_matrix` generates about 75 datasets of these families and of ordinary data, most with 25,000 to 85,000 vectors. It searches them in one
 process, straight after the load, at width 64 and slack 0.26, with 100 queries for each figure and filters that match 100%, 90% and 40%. It reports counts, not times.

@@ -128,6 +128,6 @@ A second series planted 17 more defects, in the rules that had none and in the n
 | Real processes | `restored_until` at a participant; a backup beside a state of version 1; ignoring other seeds; finding voters through a seed; reading the log's tail before a force |
 
 Two were missed at first. The moved primary without stored seeds had no test. The first scenario of the forced seed added that seed at a restart, which another rule covers.
-The rules of `other_copies.rs` were [removed](bug-read-error-at-start-loses-log.md) with that file.
+The rules of `other_copies.rs` were [removed](bugs/read-error-at-start-loses-log.md) with that file.
 
 The seeds 0 to 9,999 pass at 1e05431, and again at 104adf2. The random faults give no node a seed address, so only scripted scenarios cover the rules for seeds.

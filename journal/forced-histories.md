@@ -29,7 +29,7 @@ Two primaries that meet as siblings record that in their next headers, and refus
 
 ## The comparison
 
-[An earlier fix](bug-force-rule-selects-shorter-log.md) rejected a comparison by the command, for three reasons that are now answered.
+[An earlier fix](bugs/force-rule-selects-shorter-log.md) rejected a comparison by the command, for three reasons that are now answered.
 
 - *It would miss read replicas.* Each node stores up to 512 addresses from the primary's lists and from polls, and the survey follows the addresses in each answer. In the
   test of the old disk, the lagging replica finds the current one only through the fenced primary.

@@ -1,6 +1,6 @@
 # Late writes: a conflict check without time limits
 
-**Problem.** The check of [0.3.0](bug-timed-out-write-overwrites.md) still let a timed-out write overwrite its client's later one, about once in
+**Problem.** The check of [0.3.0](bugs/timed-out-write-overwrites.md) still let a timed-out write overwrite its client's later one, about once in
 38,000 timeouts. Two directed scripts showed two causes, and reading the code showed three more:
 
 | Cause | Effect |

@@ -1,6 +1,6 @@
 # Charging memory before the commit
 
-The design is in [bug 43](bug-43-text-kills-voters.md) and [bug 49](bug-49-deletes-pass-the-limits.md). This entry has the measurements.
+The design is in [bug 43](bugs/43-text-kills-voters.md) and [bug 49](bugs/49-deletes-pass-the-limits.md). This entry has the measurements.
 
 ## Usable share
 
@@ -16,7 +16,7 @@ The server's CPU time for each document was equal within the noise. Hashes lose 
 
 ## The random test
 
-`tests/storage/test_random_limits.py` runs three voters and a replica in 1 GiB cgroups on 1,400 MiB of ext4 each. Its long form first passed for 7 minutes in memory mode and for 15 in disk mode. Later it passed these runs of 30 minutes, on a loaded machine. They precede the [charges for large replies](bug-large-replies-kill-full-node.md).
+`tests/storage/test_random_limits.py` runs three voters and a replica in 1 GiB cgroups on 1,400 MiB of ext4 each. Its long form first passed for 7 minutes in memory mode and for 15 in disk mode. Later it passed these runs of 30 minutes, on a loaded machine. They precede the [charges for large replies](bugs/large-replies-kill-full-node.md).
 
 | Mode | Seed | Actions | Peak in MiB |
 |---|---|---|---|
@@ -24,9 +24,9 @@ The server's CPU time for each document was equal within the noise. Hashes lose 
 | Memory | 2 | About 1,200 | 895 |
 | Disk | 3 | 122 | 770 |
 
-Disk mode was ten times slower. With four cores for all nodes and other work, single batches there took up to 33 s even with the shorter backfill steps, and the last run had an election. The cause was [found later](bug-graph-repair-stalls-writes.md).
+Disk mode was ten times slower. With four cores for all nodes and other work, single batches there took up to 33 s even with the shorter backfill steps, and the last run had an election. The cause was [found later](bugs/graph-repair-stalls-writes.md).
 
-At 2b01b3e, with seed 31, memory mode passed 30 minutes: 1,021 actions, and a peak of 772 MiB. **Disk mode failed** after 24 minutes and 179 actions, because [a write had no reply for 120 s](bug-graph-repair-stalls-writes.md). No process died, and the peak was 701 MiB.
+At 2b01b3e, with seed 31, memory mode passed 30 minutes: 1,021 actions, and a peak of 772 MiB. **Disk mode failed** after 24 minutes and 179 actions, because [a write had no reply for 120 s](bugs/graph-repair-stalls-writes.md). No process died, and the peak was 701 MiB.
 
 After that fix, with seed 31 and two shared cores for all nodes, both modes passed 30 minutes. Memory mode at 8dbf983 had 1,140 actions and a peak of 842 MiB,
 and disk mode at 7766d46 had 615 actions and a peak of 758 MiB.

@@ -60,12 +60,12 @@ Two cells are at or past a limit:
 | MiniLM | 0.995; 86, 258 | 0.995; 117, 317 |
 | MiniLM, 5% noisy throughout | 0.981; 3,232, 1,355 | 0.997; 4,076, 1,084 |
 
-After the changes to [hubs](bug-21-isolated-vectors.md) and to [the slack under `IP`](bug-placeholders-shorten-slack.md), 52 cells at 0.01% and 1% ran again with
+After the changes to [hubs](bugs/21-isolated-vectors.md) and to [the slack under `IP`](bugs/placeholders-shorten-slack.md), 52 cells at 0.01% and 1% ran again with
 40,000 vectors and another seed. The least recall was 0.994, and both differences were at most 0.003. Only one large cell ran again.
 
 ## Limits of these figures
 
-- Each is one run with one seed on an overloaded machine, where times vary by a factor of two. The builds of the first two tables were from just before and after [pinned searches](bug-25-answers-differ-under-writes.md).
+- Each is one run with one seed on an overloaded machine, where times vary by a factor of two. The builds of the first two tables were from just before and after [pinned searches](bugs/25-answers-differ-under-writes.md).
 - The small cells are weak evidence: 5ac28ac also has a recall of 0.99 or more in the two 5% cells above. Narrow filters are scanned at that size.
 - Seven of the 72 synthetic cells ran at 2M. Real embeddings ran at up to 500,000, with held-out documents as queries.
 - Searches that take milliseconds remain. The likely cause is that placeholders are among their true results, so that their vectors are read.

@@ -18,7 +18,7 @@ has its measurements. This entry keeps its admission, its random graph and its r
 | Part | Rule | Why |
 |---|---|---|
 | Join | One short connection. Four *tracked* members keep theirs. | They pin the log, and tell the origin that the swarm is alive. With a timer instead, a replica that retries at its memory limit would renew an outdated manifest for good. |
-| Graph headers | From the member's parent in a ternary tree by join order, else from its ancestors | A member encodes them from its own graphs, one at a time, so [no manifest is buffered](bug-46-sync-kills-donor.md). |
+| Graph headers | From the member's parent in a ternary tree by join order, else from its ancestors | A member encodes them from its own graphs, one at a time, so [no manifest is buffered](bugs/46-sync-kills-donor.md). |
 | Documents | [By key range](documents-by-key-range.md) | A lost origin is a donor that fails. The code that replaced it is gone, and with it the question whether it is lost. |
 | Admission | A donor supplies four members of a swarm. Refused ones get retry times 50 ms apart. | A busy voter counts as chosen, so members never try a second one. |
 | Offers | Each reply of a donor names a chunk that it has not offered before. | An offer is only a hint. A new donor's cursor jumps behind the first chunk that it is asked for. |

@@ -1,4 +1,4 @@
-"""The examples in README.md, docs/commands.md and docs/operations.md work."""
+"""The examples in README.md and docs/ work."""
 
 import ast
 import contextlib
@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import pytest
 import redis
 
 from harness import Node, allocate_port, get_binary_path, require_program, wait_until
@@ -76,11 +77,13 @@ def test_run_examples_of_command_reference(primary: Node) -> None:
         assert re.fullmatch(pattern, actual), (expected, actual)
 
 
-def test_run_procedures_of_operations_guide(tmp_path: Path) -> None:
+@pytest.mark.parametrize("page_name", ["operations", "backups"])
+def test_run_procedures_of_guide(tmp_path: Path, page_name: str) -> None:
+    """Runs the `sh` blocks of a page as one script, with free ports in place of 72xx."""
     for program in ("redis-cli", "curl", "openssl"):
         require_program(program)
     map_port = functools.cache(lambda _: str(allocate_port()))
-    script = "".join(read_code_blocks("docs/operations.md", "sh"))
+    script = "".join(read_code_blocks(f"docs/{page_name}.md", "sh"))
     script = re.sub(r"\b72\d\d\b", lambda match: map_port(match[0]), script)
     with start_shell(script, tmp_path) as shell:
         assert shell.wait(timeout=90) == 0

@@ -1,13 +1,0 @@
-# Deletes get `OOM` once another program has taken the disk reserve
-
-Found by the developers, when they [designed the reserve](log-segments.md#deletes-on-a-full-disk). Open.
-
-**How it shows.** If another program leaves under 32 MiB of the primary's file system, `DEL` and `FLUSHALL` get `OOM` too. Reads go on, and writes
-resume when that program frees space.
-
-**Cause.** A delete is an entry in the log, and frees space only with the next checkpoint. The last 32 MiB are kept for the entries that a restart appends.
-
-**Rejected, untried.** A lower threshold only moves the limit, and a failed append then ends the leadership. A ballast file frees its space for
-the other program as well.
-
-**Test.** `test_delete_after_another_program_has_taken_the_reserve` in `tests/storage/test_full_disk.py`, expected to fail.

@@ -1,14 +1,0 @@
-# A failover ends ioredis 5 and iovalkey with `failoverDetector`
-
-Found by an independent tester (a model): clients and connectors. It is open, and 0.2.0 has it too.
-
-**How it showed.** With `failoverDetector: true`, which is not the default, both clients had the status `end` after the primary was killed, in 3 of 3 runs. ioredis 6 resumed, and so did all three against Redis Sentinel.
-
-**Cause.** A race in the client: `+switch-master` cancels a discovery that is in progress, and nothing starts another. A node names no primary during an election, so the client is always in its discovery when the event arrives. Redis Sentinel names the old primary until the switch.
-
-**Options, rejected by reasoning and not built.**
-
-- Naming the old primary during an election. Clients with default settings would then connect to a paused primary and wait without a timeout, and a node in a minority would keep them from asking the next one. That is [bug 63](bug-63-clients-stay-on-former-primary.md) again.
-- Publishing the event after the client's longest retry interval, 1 s. That doubles the failover time of every client that relies on the event.
-
-**Test.** `test_follow_a_failover_with_the_failover_detector` in `tests/clients/test_node_clients.py`, an expected failure.

@@ -1,22 +1,0 @@
-# A node with its files on a tmpfs was killed while it was filled
-
-Noted during the fixes of [bug 43](bug-43-text-kills-voters.md) and the other memory bugs.
-
-**How it showed.** In a cgroup of 1 GiB with `--data-dir` in `/dev/shm`, a load ended with the kernel killing the node, before any `OOM` reply.
-
-**Cause.** The files' pages count toward the cgroup, but are not resident in the process. And the file system reported its own size as free.
-
-**Fix.** The free space of a tmpfs is at most the memory that is left, so the reserve for the next checkpoint holds in memory. The free memory
-leaves out the `shmem` of the limiting cgroup, or of the machine. Other users of the same tmpfs count only if they share that limit.
-
-**Replicas.** An independent tester (a model) of the storage and replica fixes had a replica with 534 MB of data killed in 1 GiB, at each of
-three starts. Only the log and `BACKUP` asked for the free space. A checkpoint, a sync and the vector files relied on `ENOSPC`, which a tmpfs that is
-larger than the cgroup never returns. `BlockFile`, which writes them all, now returns that error itself before a file on a tmpfs outgrows the memory.
-
-**What remains.** Six replicas in 1 GiB got about 500 MB of text or vectors, by a sync or by following, in both storage modes. All survived that and a rewrite of all keys. Five also survived a restart,
-and recovered after `FLUSHALL`. The sixth had filled its memory with the log of 4 MiB documents, and was killed in its redo, in both of two runs.
-`test_restart_a_replica_whose_log_has_filled_a_tmpfs` is expected to fail.
-
-**Cost.** Such a node reads `memory.stat` or `/proc/meminfo` for each measurement of its free space, and each write that grows a file. Other nodes do not.
-
-**Test.** `test_refuse_writes_before_files_on_a_tmpfs_fill_the_cgroup` and `test_survive_a_checkpoint_of_a_replica_on_a_tmpfs` in `tests/storage/test_client_peaks.py`.

@@ -1,0 +1,210 @@
+# Bugs
+
+Numbered bugs were known at commit 5ac28ac; the others were found while those were fixed. The README lists
+[what remains](../../README.md#known-issues). Commit 7eba2d3 holds feature and speed work that was never released or checked; the
+commit after it restores 5ac28ac.
+
+- 1: [A stale voter led after a restart of all](01-stale-voter-forms-group.md)
+- 2: [A forced primary lost everything at a clean restart](02-forced-primary-without-checkpoint.md)
+- 3: [A lone primary purged the log that would have repaired its checkpoint](03-log-purged-before-verification.md)
+- 4: [`voter_state:voting` appeared before the data were loaded](04-voting-before-loaded.md)
+- 5: [A start deleted files that no node had written](05-foreign-files-deleted.md)
+- 6: [A replica without a store replaced the only copy with an empty snapshot](06-replica-discards-only-copy.md)
+- 7: [A backup in a used directory passed for the original cluster](07-backup-in-used-directory.md)
+- 8: [A restored cluster kept the original's lineage](08-restore-keeps-lineage.md)
+- 9: [A lone primary served without acknowledged writes](09-lone-primary-without-acknowledged-writes.md)
+- 10: [The first voters of a grown cluster formed a second one](10-second-cluster.md)
+- 11: [A missing state or a copied directory gave a second primary](11-second-primary-from-files.md)
+- 12: [`FAILOVER FORCE` on a damaged copy superseded the intact voter](12-force-on-unverified-copy.md)
+- 13: [`BACKUP` confirmed an unusable backup in a shared directory](13-shared-backup-directory.md)
+- 14: [`FAILOVER FORCE` deleted acknowledged writes](14-abandoned-writes.md)
+- 15: [Placeholder vectors emptied the rows of all others](15-hubs-empty-rows.md)
+- 16: [A beam full of equal vectors ended a search](16-hubs-end-searches.md)
+- 17: [`measured_recall` claimed what clients did not get](17-measured-recall-too-high.md)
+- 18: [An index that came late in a pipeline was never sampled](18-pipelined-index-not-sampled.md)
+- 19: [A hard group, and frequent queries, did not raise the effort](19-groups-and-frequent-queries.md)
+- 20: [The first hard queries had too little effort](20-effort-falls-on-easy-queries.md)
+- 21: [An isolated vector between many clusters was missed](21-isolated-vectors.md)
+- 22: [A range lost matches when one element dominated](22-range-with-dominant-element.md)
+- 23: [A repaired graph had less recall than a rebuilt one](23-repair-loses-long-links.md)
+- 24: [An index below 512 KiB was not searched exactly](24-small-index-not-exact.md)
+- 25: [Two nodes at one position differ under writes](25-answers-differ-under-writes.md)
+- 26: [`LOADING` made redis-py resend a pipeline](26-loading-repeats-pipeline.md)
+- 27: [A pipeline that was sent before any read deadlocked or timed out](27-pipeline-deadlock.md)
+- 28: [A node served an abandoned history with `lag_ms:0`](28-stale-replica-after-force.md)
+- 29: [A closed connection's write overwrote a later one](29-closed-connection-writes.md)
+- 30: [A later forced history started below an earlier one](30-forced-positions.md)
+- 31: [A CRC-32C stood for a vector's identity](31-checksum-as-version.md)
+- 32: [A remote replica returned another cluster's distances](32-holder-of-another-cluster.md)
+- 33: [A planned failover made Node.js clients apply writes twice](33-failover-repeats-writes.md)
+- 34: [Replies showed a lower position than earlier ones](34-positions-in-replies.md)
+- 35: [A paused, deposed primary reported no lag](35-paused-primary-reports-no-lag.md)
+- 36: [A healthy failover was reported as a lost history](36-false-divergence.md)
+- 37: [Punctuation changed the meaning of a text query](37-punctuation-in-queries.md)
+- 38: [A change of the voters took effect after `ERR`](38-voter-change-after-error.md)
+- 39: [After the clock stepped back, `PEXPIRE 500` lasted 30 minutes](39-late-expiry-after-clock-step.md)
+- 40: [The only voter served data that it knew to be damaged](40-damaged-memory-is-served.md)
+- 41: [Import took large int32 ids for vectors](41-import-large-ids.md)
+- 42: [A drop resumed a paused backfill, or freed nothing](42-drop-resumes-backfill.md)
+- 43: [Text killed every voter, at every restart](43-text-kills-voters.md)
+- 44: [64 trainings at once killed each primary in turn](44-concurrent-trainings.md)
+- 45: [Long keys that expired together blocked every write](45-expiry-of-long-keys.md)
+- 46: [One new replica killed its donor](46-sync-kills-donor.md)
+- 47: [Followers and replicas kept no disk reserve](47-followers-without-disk-reserve.md)
+- 48: [One large document reserved the whole disk](48-sampled-document-sizes.md)
+- 49: [`HDEL` and `EXPIRE` passed the limits](49-deletes-pass-the-limits.md)
+- 50: [Failed checkpoints filled the disk, or stopped all later ones](50-failed-checkpoints.md)
+- 51: [Many indexes got a node killed](51-many-indexes.md)
+- 52: [Reads got a node killed](52-reads-exceed-memory.md)
+- 53: [Deletes freed no memory, or added some](53-deletes-free-no-memory.md)
+- 54: [An emptied voter could not rejoin a full cluster](54-emptied-voter-cannot-rejoin.md)
+- 55: [Vector files used up the descriptors](55-open-file-limit.md)
+- 56: [`SAVE` aborted the process at a thread limit](56-thread-limit.md)
+- 57: [The stream tree collapsed onto the primary](57-stream-tree-collapse.md)
+- 58: [A cluster did not restart after a large write, or with many elections in its log](58-restart-reads-in-timeouts.md)
+- 59: [One damaged log kept all voters down](59-damaged-segment-blocks-restart.md)
+- 60: [One damaged or missing state kept all voters down](60-lost-state-blocks-restart.md)
+- 61: [A connected, healthy majority stopped writing](61-healthy-majority-loses-sessions.md)
+- 62: [A sync over a slow or long link never ended](62-sync-timeouts-ignore-progress.md)
+- 63: [Clients stayed on a former primary](63-clients-stay-on-former-primary.md)
+- 64: [A durable primary with a rebuilt graph never got a second voter](64-durable-primary-with-rebuilt-graph.md)
+- 65: [A primary with a slow, full or frozen disk kept leading](65-slow-disk-keeps-leading.md)
+- 66: [Searches of disconnected clients kept the pool busy](66-abandoned-searches.md)
+- 67: [One client stalled the others](67-one-client-stalls-others.md)
+- 68: [Reads got LOADING although their holder was healthy](68-holder-forgets-vectors.md)
+- 69: [A replica that missed over 4,096 leaderships never followed again](69-expired-lineage.md)
+- 70: [A handover timed out in a fast rolling restart](70-handover-times-out.md)
+- 71: [A new cluster stayed down in two simulation seeds](71-new-cluster-stays-down.md)
+- 72: [Any local user could read a node's files](72-readable-files.md)
+- 73: [Silent connections delayed `/health`](73-http-connections.md)
+- 73: [Unfinished handshakes kept nodes out](73-unfinished-handshakes.md)
+- 74: [`detail` was empty while writes got `OOM`, and during a sync](74-empty-detail.md)
+- 75: [A restart at `local_vector_percent:100` synced again](75-restart-syncs-again.md)
+- 76: [A slow but steady reader was disconnected](76-slow-reader.md)
+- 77: [Bug 77 (part): an idle node with 1,024 indexes was busy](77-idle-node-with-many-indexes.md)
+- 77: [Small broken promises](77-small-promises.md)
+- 78: [The documents contradicted one another](78-documents-contradict.md)
+- 79: [The test of a second stage whose origin fails](79-flaky-second-stage-test.md)
+- 80: [The primary sent 1.62 copies where the test allows 1.6](80-resent-log-entry.md)
+- 81: [Replicas that started together got different manifests](81-idle-swarm.md)
+- [`WEISS` did not find `weiß`](case-folding.md)
+- [A blocked standard error stopped the node](blocked-standard-error.md)
+- [A replica with a damaged manifest followed any primary](damaged-manifest-forgets-history.md)
+- [The second stage of a disk-mode node is slow under vector updates](disk-second-stage-under-writes.md)
+- [Voters with a round trip of over 400 ms elected no primary](distant-voters.md)
+- [After a clock step, due keys vanished in steps, and writes to them were deleted](due-keys-linger-after-clock-step.md)
+- [A durable primary acknowledged a write on one disk during `VOTER REMOVE`](durable-write-during-removal.md)
+- [A traversal could run without end](endless-traversal.md)
+- [A replica with a failed log deleted its data for a snapshot that it could not store](failed-log-discards-data.md)
+- [A few placeholders were missed where they were the nearest](few-placeholders-unreachable.md)
+- [`@field:*` matched every document](field-wildcard.md)
+- [Filtered samples kept unfiltered searches from being measured](filtered-samples-displace-unfiltered.md)
+- [`FAILOVER FORCE` before the cluster's first record made another cluster](force-before-first-record.md)
+- [With an invalid `log/status`, `FAILOVER FORCE` called an intact copy damaged](force-fails-without-log-status.md)
+- [`FAILOVER FORCE` before the cluster's first record started another cluster](forced-before-first-record.md)
+- [A lagging replica without vectors refused searches of an index that its holder had dropped](holder-forgets-dropped-index.md)
+- [Distant relays kept a replica from serving](distant-relays-block-replicas.md)
+- [Replicas that reached no follower streamed from one another](unreachable-followers.md)
+- [A distant replica refused its first searches](first-holder-connection.md)
+- [Node lists filled the link of a primary that did not accept writes](node-lists-fill-link.md)
+- [A long read fails after a reconnection to its holder](holder-reconnection.md)
+- [The first request for vectors aborted a holder at its thread limit](holder-runtime-at-thread-limit.md)
+- [Four faults in the first version of the stored identity](identity-follow-ups.md)
+- [Six faults at a change of the primary or the history](faults-across-leaderships.md)
+- [Import waited a minute for a paused follower](import-paused-follower.md)
+- [An import without `--index` fills an index of another element type](import-without-index.md)
+- [A common direction lowered recall under `IP`](inner-product-common-direction.md)
+- [A lagging relay was taken for a damaged donor](lagging-relay-mismatch.md)
+- [A load that retried after `OOM` used up the checkpoint's reserve](load-overruns-checkpoint-reserve.md)
+- [Replicas discarded writes that a loading primary's old disk lacked](loading-primary-erases-replicas.md)
+- [A test failed on `LOADINGDATA` from a node that had just stopped leading](loadingdata-in-test-wait.md)
+- [A large loose cluster ended a search](loose-cluster-ends-search.md)
+- [A replica on a slow link never received a large write](move-discards-large-record.md)
+- [A forced primary with a new address never contacted the old voters](moved-forced-primary.md)
+- [A voter of a restored or moved group took its primary for another cluster](new-group-strands-voter.md)
+- [A new primary listed no replicas](new-primary-lists-no-replicas.md)
+- [A lone primary went on with an old disk although its replica had reached it](old-lone-primary.md)
+- [Voters that had taken one another's addresses did not resume, or formed a second cluster](swapped-voter-directories.md)
+- [A forced primary became a read replica of nobody at its next restart](forced-primary-demoted-by-flags.md)
+- [The original cluster fenced a voter of a restored one](original-fences-restored-voter.md)
+- [`WAIT` confirmed a write that `FAILOVER FORCE` had abandoned](wait-confirms-abandoned-write.md)
+- [`voter_count` omitted a voter that ran as a read replica](voter-count-omits-replica.md)
+- [Distant replicas kept changing their upstream nodes](distant-replicas-keep-moving.md)
+- [A first voter with an old disk led alone despite the current `--voters`](old-disk-ignores-voters-flag.md)
+- [An old disk leads alone if the later voters have the addresses of removed ones](reused-voter-addresses.md)
+- [A former voter that was forced ignored a new `--replica-of`](forced-voter-ignores-replica-of.md)
+- [A stalled leader never began a new term](stalled-leader-keeps-term.md)
+- [A paused replica kept its upstream node from purging the log](paused-replica-pins-log.md)
+- [A queued write could outlive its leadership](queued-write-outlives-leadership.md)
+- [A rebuilt replica ignored later raises of the effort](rebuilt-replica-ignores-raises.md)
+- [An index above 65% of the limit could not be recreated](recreated-index-never-fits.md)
+- [A primary that redid its log reported the lineage of its checkpoint](redoing-primary-reports-old-lineage.md)
+- [An earlier release deleted a running replica's temporary log](release-deletes-temporary-log.md)
+- [A reload beside the old store got the only voter killed](reload-beside-old-store.md)
+- [A replica gave up its last writes for a primary with an old disk](replica-truncates-last-writes.md)
+- [A search reply of many short fields got the node killed](reply-offsets.md)
+- [A retried checkpoint lacked a vector file's header](retried-checkpoint-lacks-header.md)
+- [Effort levels that a scan replaced counted as having no misses](scan-levels-count-as-perfect.md)
+- [After a second `FAILOVER FORCE` nobody contacted the first primary](second-force-forgets-first-voters.md)
+- [A follower that sent slowly starved all read replicas](slow-follower-starves-replicas.md)
+- [One slow replica throttled every sync of large documents](slow-replica-blocks-large-documents.md)
+- [Searches among many placeholders are slow](slow-searches-among-placeholders.md)
+- [Queries that ignore the dominant elements had a low recall](unevenly-scaled-vectors.md)
+- [Ordinary searches scanned the index beside clusters of long vectors](scans-beside-long-clusters.md)
+- [Small inner products tied in the score](small-inner-products.md)
+- [A majority of placeholders shortened searches under `IP`](placeholders-shorten-slack.md)
+- [`VECTOR_RANGE` on a graph misses a few matches](range-misses-matches.md)
+- [Small cosine distances were mostly rounding error](small-cosine-distances.md)
+- [A tag with a tab matched the tag with a space](tag-whitespace.md)
+- [redisvl's filter for a tag with a backtick was refused](tag-backtick.md)
+- [Large requests and replies got a full node of 1 GiB killed](large-replies-kill-full-node.md)
+- [Reads during a large delete got a full node killed](reads-during-delete-kill-node.md)
+- [Reads stalled a sliced record for minutes](reads-stall-sliced-record.md)
+- [The eviction of a client that had not written hid its reason, or freed nothing](eviction-without-writes.md)
+- [A closed connection wrote after it had waited for a reservation](closed-connection-after-reservation.md)
+- [Three more ways in which the client budget made redis-py repeat writes](client-budget-repeats-writes.md)
+- [One step of a backfill blocked all writes for seconds](disk-mode-backfill-stalls-writes.md)
+- [A word that ends in 々 was not found before a digit or a letter](iteration-mark.md)
+- [Two forced primaries stayed primaries on a healthy network](two-forced-primaries.md)
+- [The repair of many graphs blocked all writes for minutes](graph-repair-stalls-writes.md)
+- [A pause of writes without a known cause](unexplained-write-pauses.md)
+- [`SAVE` on a new replica confirmed a checkpoint that a restart could not load](save-before-first-entry.md)
+- [A non-ASCII space turned AND into a phrase](unicode-space-in-query.md)
+- [A non-ASCII space hid a tag, and a byte order mark cancelled a negation](unicode-space-around-tags.md)
+- [A write that had timed out overwrote its client's later write](timed-out-write-overwrites.md)
+- [A request above the limits, or a slow commit, made redis-py repeat writes](oversized-request-repeats-writes.md)
+- [A pipeline that got `READONLY` had a later write applied](write-after-queued-readonly.md)
+- [A power loss after a restore lost acknowledged writes](copied-files-not-durable.md)
+- [A transient read error stopped the only voter until a restart](read-error-stops-only-voter.md)
+- [Read errors stopped all voters until a restart, or one node at every start](read-errors-stop-several-nodes.md)
+- [Transient read errors at a start lost acknowledged writes](read-error-at-start-loses-log.md)
+- [`WAIT` counts nodes of a forced history](wait-counts-forced-history.md)
+- [Superseded voters formed a group although their seed had been forced](voters-ignore-forced-seed.md)
+- [The manual's rule for `FAILOVER FORCE` selected a node with a shorter log](force-rule-selects-shorter-log.md)
+- [An empty node joined another cluster than its flags named](empty-node-joins-original.md)
+- [A node without data followed or advertised another cluster](node-without-data-follows-other-cluster.md)
+- [A removed voter never served once the voters that it knew were gone](removed-voter-ignores-seeds.md)
+- [`FAILOVER FORCE` claimed every write after the other voter had been forced](second-force-reports-no-loss.md)
+- [An elected voter rebuilt a graph that the other voters could supply](elected-voter-rebuilds-graph.md)
+- [Nothing named a voter's rejected certificate](rejected-voter-certificate.md)
+- [`SAVE` confirmed a checkpoint with a damaged vector file](save-keeps-damaged-vectors.md)
+- [A read error at the first start after an upgrade blocked every later start](unreadable-manifest-at-upgrade.md)
+- [A node with `log/` on a mount of its own could not replace its log](log-on-own-mount.md)
+- [Leads about full disks](full-disk-leads.md)
+- [A `remote` replica cannot sync after `FT.DROPINDEX`](remote-sync-after-dropped-index.md)
+- [An absent replica lets a dropped index's vectors move into memory](absent-replica-triggers-evacuation.md)
+- [A `remote` replica stores the vectors that it redoes](remote-redo-stores-vectors.md)
+- [Two kinds of memory that no budget counts](uncounted-memory.md)
+- [A `remote` replica cannot sync after `FT.DROPINDEX`](remote-sync-after-dropped-index.md) (open)
+- [An absent replica lets a dropped index's vectors move into memory](absent-replica-triggers-evacuation.md) (open)
+- [A `remote` replica stores the vectors that it redoes](remote-redo-stores-vectors.md) (open)
+- [Memory in the allocator's partly used pages](uncounted-memory.md) (open)
+- [A node with its files on a tmpfs was killed while it was filled](tmpfs-kills-node.md) (open for the restart of a full replica)
+- [Stalled uploads refused other clients' large requests for good](stalled-upload-holds-budget.md)
+- [Deletes get `OOM` once another program has taken the disk reserve](deletes-refused-on-exhausted-disk.md) (open)
+- [A replica without vectors cannot search without a holder](no-reachable-holder.md) (open)
+- [A flipped bit in memory is served until a sync](flipped-bit-is-served.md) (open)
+- [Voters that had moved waited for an unmoved one, which waited for their old addresses](unmoved-voter-waits.md)
+- [A failover ends ioredis 5 with `failoverDetector`](failover-detector-ends-client.md)
+- [A later format was taken for damage](later-format-taken-for-damage.md)
+- [An append followed a purged entry, and the state file was overwritten in place](purged-marker-and-state-file.md)
