@@ -77,7 +77,7 @@ def test_run_examples_of_command_reference(primary: Node) -> None:
         assert re.fullmatch(pattern, actual), (expected, actual)
 
 
-@pytest.mark.parametrize("page_name", ["operations", "backups"])
+@pytest.mark.parametrize("page_name", ["operations", "security", "backups"])
 def test_run_procedures_of_guide(tmp_path: Path, page_name: str) -> None:
     """Runs the `sh` blocks of a page as one script, with free ports in place of 72xx."""
     for program in ("redis-cli", "curl", "openssl"):

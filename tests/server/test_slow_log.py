@@ -1,12 +1,15 @@
-"""SLOWLOG, on a node and through a router."""
+"""SLOWLOG and FT.PROFILE, on a node and through a router."""
 
 import time
 from pathlib import Path
 
 import pytest
 import redis
+from redis.commands.search import reducers
+from redis.commands.search.aggregation import AggregateRequest
+from redis.commands.search.query import Query
 
-from harness import Cluster, Node
+from harness import Cluster, Node, encode_vector
 from harness.products import build_search, load_products
 from harness.raw_client import RawClient
 from harness.router import repeat_through_router, start_router
@@ -100,3 +103,23 @@ def test_log_a_routed_search_on_the_node_that_executes_it(cluster: Cluster, prim
     router.execute(*build_search(0))
     [entry] = [entry for entry in primary.execute("SLOWLOG", "GET") if entry[3][0] == b"FT.SEARCH"]
     assert entry[4:] == [b"", b"forwarded"]
+
+
+@repeat_through_router
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_give_profiles_that_redis_py_parses(primary: Node, protocol: int) -> None:
+    schema = "t TAG v VECTOR HNSW 6 TYPE FLOAT32 DIM 2 DISTANCE_METRIC L2"
+    primary.execute("FT.CREATE", "i", "SCHEMA", *schema.split())
+    primary.execute("HSET", "k", "t", "red", "v", encode_vector([1, 0]))
+    index = primary.connect(protocol=protocol, decode_responses=True).ft("i")
+    search = Query("@t:{red}=>[KNN 1 @v $q]").return_field("t")
+    aggregation = AggregateRequest("*").group_by("@t", reducers.count())
+    for query, parameters in ((search, {"q": encode_vector([0, 0])}), (aggregation, None)):
+        reply = index.profile(query, limited=True, query_params=parameters)
+        if protocol == 3:
+            results, profile = reply.info["Results"]["results"], reply.info["Profile"]
+        else:
+            results, profile = reply[0].docs if query is search else reply[0].rows, reply[1].info
+        assert len(results) == 1
+        assert "red" in str(results[0])
+        assert "Total profile time" in str(profile)

@@ -1,8 +1,8 @@
 //! The thread that decides when to write a checkpoint, and so when the log is purged.
 
-use crate::NodeError;
 use crate::context::Context;
-use crate::local_state::{Event, Lifecycle};
+use crate::local_state::{CheckpointTotals, Event, Lifecycle};
+use crate::{Node, NodeError};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
@@ -155,10 +155,27 @@ pub(crate) fn write_checkpoint(
         step_hook: Default::default(),
     };
     let has_links = store.holds_shared_graph();
-    match checkpoints.write(store, &context.log, &options) {
-        Err(_) if is_cancelled() => return Err(NodeError::StateReplaced),
-        result => result?,
-    };
+    let start_time = Instant::now();
+    let result = checkpoints.write(store, &context.log, &options);
+    if result.is_err() && is_cancelled() {
+        return Err(NodeError::StateReplaced);
+    }
+    record_attempt(context, result.is_ok().then(|| start_time.elapsed()));
+    result?;
     context.handle_event(Event::CheckpointWritten { version, has_links });
     Ok(())
+}
+
+impl Node {
+    pub fn get_checkpoint_totals(&self) -> CheckpointTotals {
+        self.context.local.diagnostics.lock().checkpoint_totals
+    }
+}
+
+/// `duration` is `None` after a failure.
+fn record_attempt(context: &Context, duration: Option<Duration>) {
+    let totals = &mut context.local.diagnostics.lock().checkpoint_totals;
+    totals.written_count += u64::from(duration.is_some());
+    totals.failed_count += u64::from(duration.is_none());
+    totals.duration += duration.unwrap_or_default();
 }

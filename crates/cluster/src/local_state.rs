@@ -26,6 +26,15 @@ impl Deref for StoreGuard {
     }
 }
 
+/// Since the start of the process. A cancelled checkpoint is not counted.
+#[derive(Clone, Copy, Default)]
+pub struct CheckpointTotals {
+    pub written_count: u64,
+    pub failed_count: u64,
+    /// Of the written ones.
+    pub duration: std::time::Duration,
+}
+
 /// Parts of the node's status on which no decision depends.
 #[derive(Clone, Default)]
 pub(crate) struct Diagnostics {
@@ -34,6 +43,7 @@ pub(crate) struct Diagnostics {
     pub disk_problem: Option<String>,
     /// Why the first checkpoint after a sync has failed.
     pub checkpoint_problem: Option<String>,
+    pub checkpoint_totals: CheckpointTotals,
     /// Which limit keeps the primary from adding data.
     pub write_limit: Option<String>,
     pub upstream: Option<NodeAddress>,

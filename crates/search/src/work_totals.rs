@@ -6,7 +6,7 @@ use vecgraft_model::Reply;
 
 /// The name and the description of each counter. Those of the methods come first, in the order of
 /// `SearchMethod`.
-const COUNTERS: [(&str, &str); 8] = [
+const COUNTERS: [(&str, &str); 9] = [
     (
         "search_code_traversal",
         "Searches that followed links by code.",
@@ -30,6 +30,10 @@ const COUNTERS: [(&str, &str); 8] = [
         "search_vector_read",
         "Full vectors that searches have measured.",
     ),
+    (
+        "search_exhausted_budget",
+        "Searches whose last budget has ended them before they converged.",
+    ),
 ];
 const METHOD_COUNT: usize = 5;
 
@@ -46,10 +50,21 @@ pub(crate) fn add_work(work: SearchWork, is_answered: bool) {
     if let Some(method) = work.method.filter(|_| is_answered) {
         TOTALS[method as usize].fetch_add(1, Relaxed);
     }
-    let counts = [work.expansion_count, work.code_count, work.vector_count];
-    for (total, count) in TOTALS[METHOD_COUNT..].iter().zip(counts) {
-        total.fetch_add(count as u64, Relaxed);
+    for (total, count) in TOTALS[METHOD_COUNT..].iter().zip(list_counts(work)) {
+        if count > 0 {
+            total.fetch_add(count as u64, Relaxed);
+        }
     }
+}
+
+/// In the order of `COUNTERS`, after the methods.
+fn list_counts(work: SearchWork) -> [usize; COUNTERS.len() - METHOD_COUNT] {
+    [
+        work.expansion_count,
+        work.code_count,
+        work.vector_count,
+        work.is_exhausted.into(),
+    ]
 }
 
 /// Returns the profile of `FT.PROFILE`, in the frame that Redis's has.
@@ -62,8 +77,7 @@ pub(crate) fn build_profile(work: SearchWork, duration: std::time::Duration) -> 
             build_text("search_method"),
             build_text(COUNTERS[method as usize].0),
         ));
-        let counts = [work.expansion_count, work.code_count, work.vector_count];
-        for ((name, _), count) in COUNTERS[METHOD_COUNT..].iter().zip(counts) {
+        for ((name, _), count) in COUNTERS[METHOD_COUNT..].iter().zip(list_counts(work)) {
             entries.push((build_text(name), Reply::Integer(count as i64)));
         }
     }

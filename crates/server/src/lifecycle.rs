@@ -22,6 +22,7 @@ use futures_util::FutureExt;
 use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
@@ -123,7 +124,13 @@ async fn start_node(options: &ServerOptions, settings: Settings) -> anyhow::Resu
     let server = start_server(&options.process, settings, start_backend).await?;
     let observing_server = server.clone();
     // A later connection has sent nothing while another node was the primary.
-    (server.node).observe_leaderships(move || observing_server.mark_accept_queue());
+    let is_first_call = AtomicBool::new(true);
+    server.node.observe_leaderships(move || {
+        observing_server.mark_accept_queue();
+        if !is_first_call.swap(false, Relaxed) {
+            observing_server.won_election_count.fetch_add(1, Relaxed);
+        }
+    });
     tokio::spawn(sentinel::publish_events(server.clone()));
     tokio::spawn(watch_resident_memory(server.clone()));
     tokio::spawn(shut_down_at_fatal_error(server.clone()));
@@ -187,6 +194,7 @@ where
         admission,
         forwarding: Forwarding::new(thread_count),
         slow_log: SlowLog::new(options.slowlog_ms),
+        won_election_count: Default::default(),
         shutdown: Default::default(),
         settings,
     });

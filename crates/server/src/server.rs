@@ -13,6 +13,7 @@ use crate::write_gate::WriteGate;
 use crate::write_order::{AcceptOrder, RecentWrites};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 use tokio_util::sync::CancellationToken;
 use vecgraft_cluster::Node;
@@ -34,6 +35,7 @@ pub struct Server<B = Arc<Node>> {
     pub read_pool: Arc<ReadPool>,
     pub forwarding: Forwarding,
     pub slow_log: SlowLog,
+    pub won_election_count: AtomicU64,
     /// Cancelled when shutdown begins.
     pub shutdown: CancellationToken,
 }

@@ -48,6 +48,7 @@ impl Graph {
             if let Err(ending) = scratch.run_first_stage(task, vectors) {
                 scratch.is_exhausted =
                     scratch.run_escalation(task, ending, vectors) == Ending::Exhausted;
+                scratch.work.is_exhausted |= scratch.is_exhausted;
             }
             let live_count = view.header.counts.live_count as usize;
             if scratch.ranking.neighbors.len() >= query.result_count.min(live_count)

@@ -23,6 +23,8 @@ pub struct SearchWork {
     pub code_count: usize,
     /// Full vectors read.
     pub vector_count: usize,
+    /// The budget of an escalation has ended it before it converged.
+    pub is_exhausted: bool,
     /// The costliest method that was used.
     pub method: Option<SearchMethod>,
 }

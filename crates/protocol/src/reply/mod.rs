@@ -3,8 +3,11 @@
 //! Invariant: a status or error line is short and holds no control character, whatever text it is given.
 
 mod aggregation;
+mod error_counts;
 mod index_info;
 mod search;
+
+pub use error_counts::list_error_counts;
 
 use std::fmt::Display;
 use std::io::Write;
@@ -77,7 +80,9 @@ impl<'a> ReplyWriter<'a> {
 
     /// Writes an error whose text starts with its prefix, such as `ERR`.
     pub fn write_error(&mut self, error: impl Display) {
+        let text_start = self.output.len() + 1;
         self.write_line(b'-', error);
+        error_counts::record_error(&self.output[text_start..]);
     }
 
     /// Writes text for display, which `redis-cli` prints without escapes.

@@ -3,9 +3,9 @@
 //! Invariant: no route changes anything, and only the two probes work without the password of a user.
 //! The other routes show what `INFO` and `NODES` show, so every role may read them.
 
-mod prometheus;
+mod metrics;
 
-pub use prometheus::{MetricsText, write_process_metrics};
+pub use metrics::MetricSet;
 
 use crate::access::WRONG_PASSWORD_DELAY;
 use crate::connection::secure_socket;
@@ -40,7 +40,8 @@ pub trait StatusPages: Send + Sync + 'static {
     /// Says why the process should get no clients, if so.
     fn check_readiness(&self) -> Result<(), String>;
     fn format_nodes(&self) -> String;
-    fn format_metrics(&self) -> String;
+    /// Adds those that nodes and routers do not share.
+    fn add_metrics(&self, metrics: &mut MetricSet);
 }
 
 impl StatusPages for Server {
@@ -52,8 +53,8 @@ impl StatusPages for Server {
         format_nodes_as_json(self)
     }
 
-    fn format_metrics(&self) -> String {
-        prometheus::format_metrics(self)
+    fn add_metrics(&self, metrics: &mut MetricSet) {
+        metrics::add_node_metrics(metrics, self);
     }
 }
 
@@ -141,10 +142,15 @@ where
         "/" => respond_ok("text/html; charset=utf-8", include_str!("status.html")),
         "/status.js" => respond_ok("text/javascript; charset=utf-8", include_str!("status.js")),
         "/nodes" => respond_ok("application/json", &server.format_nodes()),
-        "/metrics" => respond_ok(
-            "text/plain; version=0.0.4; charset=utf-8",
-            &server.format_metrics(),
-        ),
+        "/metrics" => {
+            let mut metrics = MetricSet::default();
+            metrics::add_process_metrics(&mut metrics, server, server.check_readiness().is_ok());
+            server.add_metrics(&mut metrics);
+            respond_ok(
+                "text/plain; version=0.0.4; charset=utf-8",
+                &metrics.encode_text(),
+            )
+        }
         _ => build_response(
             StatusCode::NOT_FOUND,
             PLAIN_TEXT,

@@ -2,7 +2,7 @@
 
 use super::reads::count_keys;
 use super::state::Router;
-use crate::http::{MetricsText, StatusPages, write_process_metrics};
+use crate::http::{MetricSet, StatusPages};
 use crate::machine;
 use crate::node_commands::info::{
     InfoText, WriteSection, format_sections, is_section_requested, write_clients_section,
@@ -111,24 +111,11 @@ impl StatusPages for Server<Router> {
         serde_json::to_string(&statuses).expect("NodeStatus is valid JSON")
     }
 
-    fn format_metrics(&self) -> String {
-        let (mut text, routes) = (MetricsText::default(), copy_routes(self));
-        text.write_scalar(
-            "is_ready",
-            "1 while /ready succeeds.",
-            u8::from(self.check_readiness().is_ok()),
-        );
-        text.write_scalar(
-            "has_primary",
-            "1 while this router reaches a primary.",
-            u8::from(routes.primary.is_some()),
-        );
-        text.write_scalar(
-            "serving_nodes",
-            "Nodes to which this router sends reads.",
-            routes.read_targets.len(),
-        );
-        write_process_metrics(&mut text, self);
-        text.0
+    fn add_metrics(&self, metrics: &mut MetricSet) {
+        let routes = copy_routes(self);
+        let help = "1 while this router reaches a primary.";
+        metrics.add_value("has_primary", help, routes.primary.is_some());
+        let help = "Nodes to which this router sends reads.";
+        metrics.add_count("serving_nodes", help, routes.read_targets.len() as u64);
     }
 }
