@@ -24,12 +24,7 @@ def cgroup() -> Iterator[Path]:
         yield paths[0]
 
 
-INTERMITTENT_KILL = pytest.mark.xfail(
-    reason="the kernel kills the node in about one run of ten", raises=AssertionError, strict=False
-)
-
-
-@pytest.mark.parametrize("max_memory", [None, pytest.param("750mb", marks=INTERMITTENT_KILL)])
+@pytest.mark.parametrize("max_memory", [None, "750mb"])
 def test_survive_large_requests_and_replies_together(
     cgroup: Path, cluster: Cluster, max_memory: str | None
 ) -> None:

@@ -7,6 +7,7 @@ mod atomic_table;
 mod buffer;
 mod huge_pages;
 mod process;
+mod reservation;
 mod row_table;
 mod segment;
 mod shared_copy;
@@ -19,6 +20,7 @@ pub use process::{
     get_process_memory_limit, get_spare_memory_bytes, get_tmpfs_bytes, measure_free_memory,
     set_process_memory_limit, set_tmpfs_bytes,
 };
+pub use reservation::{MemoryReservation, has_process_capacity};
 pub use row_table::{
     CONTIGUOUS_ROW_COUNT, RowTable, prefetch_bytes, prefetch_cache_line, prefetch_to_second_level,
 };

@@ -33,8 +33,8 @@ mod watch;
 pub use lookahead::{NeighborFinder, NeighborHints};
 pub use memory::NodeLimits;
 pub use vecgraft_memory::{
-    get_spare_memory_bytes, get_tmpfs_bytes, measure_free_memory, set_huge_page_budget,
-    set_process_memory_limit, set_tmpfs_bytes,
+    MemoryReservation, get_spare_memory_bytes, get_tmpfs_bytes, measure_free_memory,
+    set_huge_page_budget, set_process_memory_limit, set_tmpfs_bytes,
 };
 pub use versions::VersionRetention;
 
@@ -42,6 +42,7 @@ use backfill_pace::BackfillPace;
 use bytes::Bytes;
 use charge::Charge;
 use memory::{MemoryEstimator, MemoryUse};
+use parking_lot::Mutex;
 use record_size::{MAX_RECORD_BYTES, check_record_bytes};
 use std::mem::take;
 use std::sync::Arc;
@@ -97,6 +98,8 @@ pub struct PlannedBatch {
     pub results: Vec<TransactionResult>,
     /// Set if a transaction reads. Keep it until the replies are encoded.
     pub reply_charge: Option<ReplyCharge>,
+    /// Keep it until the record has been applied.
+    pub peak_reservation: MemoryReservation,
 }
 
 /// One per leadership.
@@ -187,6 +190,7 @@ struct BatchPlan<'a> {
     /// The replies of the transactions so far.
     reply_bytes: usize,
     reply_charge: Option<ReplyCharge>,
+    peak_reservation: Mutex<MemoryReservation>,
     memory: MemoryUse,
     limits: StepLimits,
     max_step_insert_count: usize,
@@ -303,6 +307,7 @@ impl Planner {
             moved_vectors: Default::default(),
             reply_bytes: 0,
             reply_charge: None,
+            peak_reservation: Mutex::default(),
             memory: self.memory.estimate_memory(store, state),
             limits: self.limits,
             max_step_insert_count: inserts_per_thread * thread_count,
@@ -342,6 +347,7 @@ impl Planner {
         }
         let (sweep_percent, charge) = (sweep.get_percent(state), batch.charge);
         let reply_charge = batch.reply_charge.take();
+        let peak_reservation = take(batch.peak_reservation.get_mut());
         let written_keys = take(&mut batch.written_keys);
         let clearer = (!is_ahead).then_some(&mut self.clearer);
         let draft = batch.draft_record(
@@ -409,6 +415,7 @@ impl Planner {
         }
         self.sweeps = [(parent.record_hash, old_sweep), (record_hash, sweep)];
         Ok(PlannedBatch {
+            peak_reservation,
             record,
             results,
             reply_charge,
@@ -501,6 +508,7 @@ fn refuse_batch(position: Position, transactions: &[Transaction], reason: String
     let error = CommandError::Loading(format!("the write was not applied: {reason}"));
     let refuse = |transaction| refuse_transaction(position, transaction, &error);
     PlannedBatch {
+        peak_reservation: MemoryReservation::default(),
         record: None,
         results: transactions.iter().map(refuse).collect(),
         reply_charge: None,

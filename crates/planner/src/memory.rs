@@ -38,6 +38,8 @@ const ENTRY_BYTES: u64 = 224;
 /// The memory of the process divided by this is left to clients and to other threads.
 const RESERVE_DIVISOR: u64 = 16;
 const MAX_RESERVE_BYTES: u64 = 256 << 20;
+/// A batch measures the free memory each time its peak has grown by this much.
+const RESERVATION_STEP_BYTES: usize = 4 << 20;
 /// A batch with this peak is always planned, so that deletes go on however little is free.
 const MIN_PEAK_BYTES: u64 = 16 << 20;
 /// A document is written to the log, and to the next checkpoint.
@@ -216,13 +218,28 @@ impl BatchPlan<'_> {
             )));
         }
         let (peak_bytes, free_bytes) = (self.compute_peak_bytes(charge), self.memory.free_bytes);
-        match peak_bytes <= self.memory.get_peak_limit() {
-            true => Ok(()),
-            false => Err(CommandError::OutOfMemory(format!(
-                "the write needs {peak_bytes} or more bytes of memory while it is committed, and \
-                 a voter can spare {free_bytes}; it was not applied"
-            ))),
+        let cause = if peak_bytes > self.memory.get_peak_limit() {
+            format!("a voter can spare {free_bytes}")
+        } else if !self.reserve_peak(peak_bytes) {
+            "other requests in progress have reserved the free memory".to_owned()
+        } else {
+            return Ok(());
+        };
+        Err(CommandError::OutOfMemory(format!(
+            "the write needs {peak_bytes} or more bytes of memory while it is committed, and \
+             {cause}; it was not applied"
+        )))
+    }
+
+    /// Returns whether a peak of `peak_bytes` fits beside the large requests and replies in progress.
+    fn reserve_peak(&self, peak_bytes: u64) -> bool {
+        if peak_bytes <= MIN_PEAK_BYTES {
+            return true;
         }
+        let mut reservation = self.peak_reservation.lock();
+        let resident_bytes = reservation.get_bytes();
+        let rounded_bytes = (peak_bytes as usize).next_multiple_of(RESERVATION_STEP_BYTES);
+        reservation.try_grow_to(rounded_bytes, resident_bytes)
     }
 
     /// Fails unless the batch fits the process and, if `adds_data`, the memory limit. Before it

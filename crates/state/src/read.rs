@@ -12,6 +12,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use std::cell::RefCell;
 use std::time::UNIX_EPOCH;
+use vecgraft_memory::MemoryReservation;
 use vecgraft_model::*;
 
 /// Limit on the key and field bytes in the replies to one transaction.
@@ -298,8 +299,12 @@ impl Reader {
         create_reply: impl FnOnce(&mut Self, &DecodedDocument) -> Result<Reply, CommandError>,
     ) -> Result<Reply, ReadError> {
         let (reply_bytes, reader) = (self.reply_bytes, RefCell::new(self));
+        // The temporary copy and the replies can together exceed the budget.
+        let mut excess = MemoryReservation::default();
         let charge_copy = |byte_count: usize| {
-            (reader.borrow_mut().charge).grow_for_copy(reply_bytes + byte_count)
+            let charge = &mut reader.borrow_mut().charge;
+            charge.grow_for_copy(reply_bytes + byte_count)?;
+            charge.reserve_excess(&mut excess, reply_bytes + 2 * byte_count)
         };
         let visit = |hash: Option<&DecodedDocument>| {
             create_reply(

@@ -4,7 +4,7 @@
 //! once for each thread. Whatever the budget, a charge must also fit the free memory of the process.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use vecgraft_memory::{get_spare_memory_bytes, measure_free_memory};
+use vecgraft_memory::{MemoryReservation, has_process_capacity};
 use vecgraft_model::CommandError;
 
 /// A reply is charged in multiples of this size, so a small one touches no shared memory.
@@ -16,38 +16,10 @@ static LIMIT_BYTES: AtomicUsize = AtomicUsize::new(usize::MAX);
 static USED_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// What outlives its read. It counts toward `LIMIT_BYTES`, and is resident.
 static RETAINED_BYTES: AtomicUsize = AtomicUsize::new(0);
-static EXPECTED_INPUT_BYTES: AtomicUsize = AtomicUsize::new(0);
-
-/// Returns whether `byte_count` more fit the process, beside what has been charged and may not be
-/// resident yet.
-pub fn has_process_capacity(byte_count: usize) -> bool {
-    let charged_bytes = USED_BYTES.load(Relaxed) + EXPECTED_INPUT_BYTES.load(Relaxed);
-    (charged_bytes + byte_count) as u64 + get_spare_memory_bytes() / 4 <= measure_free_memory()
-}
 
 /// Returns whether reads hold so much that one that waits should not keep its share.
 pub fn is_reply_budget_contended() -> bool {
     USED_BYTES.load(Relaxed) > LIMIT_BYTES.load(Relaxed) / CONTENDED_BUDGET_DIVISOR
-}
-
-/// The part of an admitted request that has not arrived, until it is dropped.
-#[derive(Debug, Default)]
-pub struct ExpectedInput(usize);
-
-impl ExpectedInput {
-    #[inline]
-    pub fn set_bytes(&mut self, byte_count: usize) {
-        let old_bytes = std::mem::replace(&mut self.0, byte_count);
-        if byte_count != old_bytes {
-            EXPECTED_INPUT_BYTES.fetch_add(byte_count.wrapping_sub(old_bytes), Relaxed);
-        }
-    }
-}
-
-impl Drop for ExpectedInput {
-    fn drop(&mut self) {
-        self.set_bytes(0);
-    }
 }
 
 /// Without a call there is no limit.
@@ -98,10 +70,16 @@ impl Drop for RetainedCharge {
     }
 }
 
+fn describe_process_shortage(byte_count: usize) -> CommandError {
+    CommandError::OutOfMemory(format!(
+        "a read that needs at least {byte_count} bytes and the others in progress exceed the free memory of the process"
+    ))
+}
+
 /// The share of one reply, until it is dropped.
 #[derive(Debug, Default)]
 pub struct ReplyCharge {
-    charged_bytes: usize,
+    reservation: MemoryReservation,
 }
 
 impl ReplyCharge {
@@ -117,10 +95,24 @@ impl ReplyCharge {
         self.grow_to((2 * byte_count).min(get_unretained_bytes()))
     }
 
+    /// Reserves in `excess` what `byte_count` exceeds this charge by, whatever the budget.
+    pub fn reserve_excess(
+        &self,
+        excess: &mut MemoryReservation,
+        byte_count: usize,
+    ) -> Result<(), CommandError> {
+        let excess_bytes = byte_count.saturating_sub(self.reservation.get_bytes());
+        match excess.try_grow_to(excess_bytes / STEP_BYTES * STEP_BYTES, 0) {
+            true => Ok(()),
+            false => Err(describe_process_shortage(byte_count)),
+        }
+    }
+
     /// Fails, and charges nothing more, if the budget has no room for a reply of `byte_count` bytes.
     #[inline]
     pub fn grow_to(&mut self, byte_count: usize) -> Result<(), CommandError> {
-        let added_bytes = (byte_count / STEP_BYTES * STEP_BYTES).saturating_sub(self.charged_bytes);
+        let charged_bytes = byte_count / STEP_BYTES * STEP_BYTES;
+        let added_bytes = charged_bytes.saturating_sub(self.reservation.get_bytes());
         if added_bytes == 0 {
             return Ok(());
         }
@@ -133,21 +125,18 @@ impl ReplyCharge {
                 "a read that needs at least {byte_count} bytes and the others in progress exceed --max-client-memory {limit_bytes}"
             ))
         })?;
-        if !has_process_capacity(0) {
+        if !self.reservation.try_grow_to(charged_bytes, 0) {
             USED_BYTES.fetch_sub(added_bytes, Relaxed);
-            return Err(CommandError::OutOfMemory(format!(
-                "a read that needs at least {byte_count} bytes and the others in progress exceed the free memory of the process"
-            )));
+            return Err(describe_process_shortage(byte_count));
         }
-        self.charged_bytes += added_bytes;
         Ok(())
     }
 }
 
 impl Drop for ReplyCharge {
     fn drop(&mut self) {
-        if self.charged_bytes > 0 {
-            USED_BYTES.fetch_sub(self.charged_bytes, Relaxed);
+        if self.reservation.get_bytes() > 0 {
+            USED_BYTES.fetch_sub(self.reservation.get_bytes(), Relaxed);
         }
     }
 }

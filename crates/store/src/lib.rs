@@ -19,8 +19,7 @@ pub use vecgraft_state::query_sampler::QuerySample;
 pub use vecgraft_state::read::get_unix_ms;
 pub use vecgraft_state::record::{MAX_PATCHED_DOCUMENT_BYTES, Record, compute_record_hash};
 pub use vecgraft_state::reply_budget::{
-    ExpectedInput, ReplyCharge, RetainedCharge, has_process_capacity, is_reply_budget_contended,
-    set_reply_budget,
+    ReplyCharge, RetainedCharge, is_reply_budget_contended, set_reply_budget,
 };
 pub use vecgraft_state::{
     ApplyError, ApplyOutcome, CreateError, Damage, MemoryDamage, Rebuild, Store, StoreOptions,

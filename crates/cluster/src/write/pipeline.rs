@@ -319,6 +319,7 @@ impl<'a> Pipeline<'a> {
             batch,
             results: planned.results,
             reply_charge: planned.reply_charge.map(Arc::new),
+            peak_reservation: planned.peak_reservation,
             is_planned_ahead,
             plan_duration: start_time.elapsed(),
             proposal_time: Instant::now(),

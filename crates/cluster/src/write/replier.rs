@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::OwnedRwLockReadGuard;
 use tokio::sync::mpsc::UnboundedReceiver;
 use vecgraft_model::{CommandError, TransactionResult};
+use vecgraft_store::MemoryReservation;
 
 /// A batch that takes longer is logged, with the time of each stage.
 const SLOW_BATCH_THRESHOLD: Duration = Duration::from_millis(250);
@@ -26,6 +27,7 @@ pub(crate) struct ProposedBatch {
     pub(super) batch: Batch,
     pub(super) results: Vec<TransactionResult>,
     pub(super) reply_charge: BatchCharge,
+    pub(super) peak_reservation: MemoryReservation,
     /// Whether its plan saw the preceding batch.
     pub(super) is_planned_ahead: bool,
     pub(super) plan_duration: Duration,
@@ -65,6 +67,7 @@ impl ProposedBatch {
         preceding_error: Option<CommandError>,
     ) -> Option<CommandError> {
         let error = (outcome.err()).or(preceding_error.filter(|_| self.is_planned_ahead));
+        drop(self.peak_reservation);
         let commit_duration = self.proposal_time.elapsed();
         (self
             .completions

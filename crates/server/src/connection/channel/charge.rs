@@ -8,7 +8,6 @@ use crate::connection::machine::Buffers;
 use crate::requester::{CloseReason, WaitReason};
 use std::task::Poll;
 use std::time::Instant;
-use vecgraft_store::has_process_capacity;
 
 /// A `Bytes` in the list of arguments and one in the command, less the parser's own scratch space.
 const PARSED_ARGUMENT_BYTES: usize = 48;
@@ -49,9 +48,16 @@ impl<B: Backend> Channel<B> {
             channel.update_charge()?;
             match count_bytes(channel) {
                 0 => Poll::Ready(Ok(true)),
-                byte_count => channel
-                    .poll_reservation(byte_count, has_process_capacity(byte_count))
-                    .map(Ok),
+                byte_count => {
+                    // The next update of the charge keeps as much of it as a request needs.
+                    let total_bytes = channel.expected_input.get_bytes() + byte_count;
+                    let fits_process = channel.expected_input.try_grow_to(total_bytes, 0);
+                    let result = channel.poll_reservation(byte_count, fits_process);
+                    if result != Poll::Ready(true) {
+                        channel.charge_buffers();
+                    }
+                    result.map(Ok)
+                }
             }
         })
         .await?

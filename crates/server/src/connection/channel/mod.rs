@@ -28,7 +28,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Instant;
 use tokio::io::AsyncWrite;
 use tokio::time::{Sleep, sleep_until};
-use vecgraft_store::ExpectedInput;
+use vecgraft_store::MemoryReservation;
 
 pub struct Channel<B: Backend> {
     pub machine: ConnectionMachine,
@@ -46,7 +46,8 @@ pub struct Channel<B: Backend> {
     server: Arc<Server<B>>,
     socket: Socket,
     registration: Registration,
-    expected_input: ExpectedInput,
+    /// The part of an admitted request that has not arrived.
+    expected_input: MemoryReservation,
     write_permit: Option<WritePermit>,
     /// A write was submitted after this connection last marked the accept queue.
     has_unmarked_write: bool,
@@ -80,7 +81,7 @@ impl<B: Backend> Channel<B> {
             server,
             socket,
             registration,
-            expected_input: ExpectedInput::default(),
+            expected_input: MemoryReservation::default(),
             write_permit: None,
             has_unmarked_write: false,
             timer: None,
