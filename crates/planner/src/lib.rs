@@ -33,8 +33,8 @@ mod watch;
 pub use lookahead::{NeighborFinder, NeighborHints};
 pub use memory::NodeLimits;
 pub use vecgraft_memory::{
-    MemoryReservation, get_spare_memory_bytes, get_tmpfs_bytes, measure_free_memory,
-    set_huge_page_budget, set_process_memory_limit, set_tmpfs_bytes,
+    MemoryReservation, get_spare_memory_bytes, get_tmpfs_bytes, has_process_capacity,
+    measure_free_memory, set_huge_page_budget, set_process_memory_limit, set_tmpfs_bytes,
 };
 pub use versions::VersionRetention;
 

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use vecgraft_protocol::Role;
-use vecgraft_store::{get_spare_memory_bytes, measure_free_memory};
+use vecgraft_store::{get_spare_memory_bytes, has_process_capacity, measure_free_memory};
 use vecgraft_transport::TcpStatistics;
 
 /// A request or reply of this size is charged before it is allocated.
@@ -150,6 +150,9 @@ pub struct ClientRegistry {
     buffer_bytes: AtomicUsize,
     /// The part of `buffer_bytes` that is input which was read ahead.
     read_ahead_bytes: AtomicUsize,
+    /// The process had no unreserved memory when `read_ahead_bytes` last passed a multiple of
+    /// `PROCESS_CHECK_BYTES`.
+    is_process_full: AtomicBool,
     max_buffer_bytes: usize,
     pub rejected_count: AtomicU64,
 }
@@ -165,6 +168,7 @@ impl ClientRegistry {
             }),
             buffer_bytes: AtomicUsize::new(0),
             read_ahead_bytes: AtomicUsize::new(0),
+            is_process_full: AtomicBool::new(false),
             max_buffer_bytes,
             rejected_count: AtomicU64::new(0),
         })
@@ -269,13 +273,15 @@ impl ClientRegistry {
     }
 
     /// Returns true while input may be read ahead at any rate. It may take 3/8 of what the other
-    /// buffers leave of the budget, and none of its last quarter.
+    /// buffers leave of the budget, none of its last quarter, and no memory that is reserved.
     pub fn has_read_ahead_capacity(&self) -> bool {
         let free_bytes = self
             .max_buffer_bytes
             .saturating_sub(self.get_buffer_bytes());
+        let read_ahead_bytes = self.read_ahead_bytes.load(Relaxed);
         free_bytes > self.max_buffer_bytes / 4
-            && self.read_ahead_bytes.load(Relaxed) < free_bytes / 5 * 3
+            && read_ahead_bytes < free_bytes / 5 * 3
+            && (read_ahead_bytes < PROCESS_CHECK_BYTES || !self.is_process_full.load(Relaxed))
     }
 
     pub fn is_budget_nearly_full(&self) -> bool {
@@ -355,8 +361,14 @@ impl Registration {
 
     pub fn set_read_ahead_bytes(&mut self, new_bytes: usize) {
         let old_bytes = std::mem::replace(&mut self.read_ahead_bytes, new_bytes);
-        if new_bytes != old_bytes {
-            (self.registry.read_ahead_bytes).fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
+        if new_bytes == old_bytes {
+            return;
+        }
+        let (registry, change) = (&self.registry, new_bytes.wrapping_sub(old_bytes));
+        let old_total_bytes = registry.read_ahead_bytes.fetch_add(change, Relaxed);
+        let total_bytes = old_total_bytes.wrapping_add(change);
+        if total_bytes / PROCESS_CHECK_BYTES != old_total_bytes / PROCESS_CHECK_BYTES {
+            (registry.is_process_full).store(!has_process_capacity(PROCESS_CHECK_BYTES), Relaxed);
         }
     }
 
