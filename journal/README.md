@@ -72,6 +72,7 @@ product as it is.
 - [The traversal loop at 20M: page walks, and bursts of prefetches](traversal-page-walks.md)
 - [Choosing the search effort](calibration.md)
 - [Calibration that a minority cannot make costly](stable-calibration.md)
+- [Groups that arise by chance](chance-groups.md)
 - [Ground truth without a scan for each probe](bounded-ground-truth.md)
 - [Recall of far queries in a large index](far-queries.md)
 - [Filtered search](filtered-search.md)
