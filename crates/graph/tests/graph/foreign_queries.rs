@@ -4,6 +4,7 @@
 use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use vecgraft_graph::{SearchQuery, SearchScratch};
 use vecgraft_model::Metric;
 
@@ -51,12 +52,14 @@ fn keep_the_recall_of_queries_with_permuted_elements() {
             (1..=192).contains(&code_bytes),
             "code_bytes is {code_bytes}"
         );
+        let has_exhausted_budget = AtomicBool::new(false);
         let count_hits = |vector: &Vector| {
             let expected = &table.rank_exactly(vector, &nodes)[..10];
             let scratch = &mut SearchScratch::default();
             let query = create_budgeted_query(vector, MIN_BUDGET);
             table.graph.search(query, &table.vectors, scratch);
             let work = scratch.take_work();
+            has_exhausted_budget.fetch_or(work.is_exhausted, Relaxed);
             assert!(
                 work.expansion_count <= 3 * MIN_BUDGET as usize
                     && work.vector_count <= VECTOR_COUNT / 4,
@@ -67,6 +70,7 @@ fn keep_the_recall_of_queries_with_permuted_elements() {
             hits.filter(|hit| expected.contains(hit)).count()
         };
         let hit_count: usize = queries.par_iter().map(count_hits).sum();
+        assert!(has_exhausted_budget.into_inner(), "metric {metric:?}");
         let recall = hit_count as f64 / (10 * QUERY_COUNT) as f64;
         assert!(recall >= 0.95, "recall is {recall} with metric {metric:?}");
     }
