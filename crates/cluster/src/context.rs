@@ -28,6 +28,8 @@ pub(crate) struct Context {
     /// The lock is held while a checkpoint is written, and while the log is reset.
     pub checkpoints: Mutex<Option<Checkpoints>>,
     pub local: LocalState,
+    /// The latest that this node has applied. It never falls.
+    pub cluster_version: tokio::sync::watch::Sender<vecgraft_model::ClusterVersion>,
     pub topology: Topology,
     pub writes: WriteQueue,
     /// The latest `leadership_id` of this node, and when it was first seen.

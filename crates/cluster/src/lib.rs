@@ -31,6 +31,7 @@ mod stored_history;
 mod stream;
 mod temporary_directory;
 mod topology;
+mod upgrade;
 mod write;
 
 pub use config::{NodeConfig, VectorStorage};

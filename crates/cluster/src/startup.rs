@@ -9,13 +9,15 @@ use crate::temporary_directory::create_node_directory;
 use crate::topology::{self, Topology};
 use crate::{
     Node, NodeConfig, NodeError, VectorStorage, calibration, checkpointer, graph_adoption, holders,
-    second_stage, write,
+    second_stage, upgrade, write,
 };
 use parking_lot::Mutex;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
-use vecgraft_consensus::{Consensus, ConsensusConfig, Role, is_lone_primary, mark_backup};
+use vecgraft_consensus::{
+    Consensus, ConsensusConfig, Role, check_state_version, is_lone_primary, mark_backup,
+};
 use vecgraft_disk::{list_file_names, restrict_new_files_to_owner};
 use vecgraft_log::{FsyncMode, Log, LogError, LogOptions, is_segment_file_name};
 use vecgraft_persistence::{Checkpoints, LOG_DIRECTORY, create_disk_storage};
@@ -38,6 +40,7 @@ impl Node {
                 (temporary.get_path().to_owned(), Some(temporary))
             }
         };
+        check_state_version(&directory)?;
         if is_unmarked_backup(&directory)? {
             mark_backup(&directory, None, None)?;
         }
@@ -72,6 +75,7 @@ impl Node {
             directory,
             config,
             local: LocalState::new(lifecycle),
+            cluster_version: Default::default(),
             topology: Topology::new(),
             writes: Default::default(),
             leadership_start: Mutex::default(),
@@ -101,6 +105,7 @@ impl Node {
         context.transfer.get_or_init(|| transfer);
         let consensus = Consensus::start(consensus_config, log.clone(), transport.clone(), host);
         let consensus = roles::CONSENSUS.start_runtime()?.block_on(consensus)?;
+        context.record_cluster_version(consensus.get_cluster_version());
         context.consensus.get_or_init(|| consensus);
 
         let applier_context = context.clone();
@@ -121,6 +126,7 @@ impl Node {
         spawn_threads(&context, roles::CALIBRATION, calibration::run_calibration)?;
         let runtime = &context.runtime;
         runtime.spawn(topology::run_client(context.clone()));
+        runtime.spawn(upgrade::store_cluster_version(context.clone()));
         runtime.spawn(watch_role(context.clone()));
         runtime.spawn(graph_adoption::run_adoption(context.clone()));
         runtime.spawn(second_stage::run_second_stage(context.clone()));

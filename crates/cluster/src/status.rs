@@ -8,7 +8,9 @@ use std::time::Duration;
 use tokio::task::unconstrained;
 use vecgraft_consensus::{ProposeError, Role};
 use vecgraft_lifecycle::State;
-use vecgraft_model::{CommandError, HistoryPoint, NodeAddress, NodeRole, NodeStatus, ServingState};
+use vecgraft_model::{
+    ClusterVersion, CommandError, HistoryPoint, NodeAddress, NodeRole, NodeStatus, ServingState,
+};
 
 /// Followers elect no other primary before this much silence.
 const MIN_SUCCESSION_TIME: Duration = Duration::from_secs(1);
@@ -224,6 +226,9 @@ impl Context {
             sync_progress: (diagnostics.restore_progress)
                 .or_else(|| self.transfer.get()?.get_progress()),
             searches_per_second: self.searches_per_second.load(Relaxed),
+            release: env!("CARGO_PKG_VERSION").to_owned(),
+            cluster_version: *self.cluster_version.borrow(),
+            max_cluster_version: ClusterVersion::get_latest(),
         };
         let readiness = status.check_ready(self.config.ready_max_lag_ms);
         status.is_ready = readiness.is_ok() || self.is_ready_without_primary(&status);

@@ -4,6 +4,7 @@
 //! histories of which neither descends from the other are *siblings*, whatever their ids.
 
 use crate::membership::Addresses;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -23,8 +24,9 @@ const MAX_ANCESTOR_COUNT: usize = 64;
 const MAX_FORMER_VOTER_COUNT: usize = 64;
 const MAX_SKIPPED_RANGE_COUNT: usize = 8;
 
-#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
-pub struct HistorySet(BTreeSet<HistoryId>);
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct HistorySet(#[n(0)] BTreeSet<HistoryId>);
 
 impl HistorySet {
     /// Returns the ancestors of a history that 0.3.0 or an earlier release has begun.
@@ -59,18 +61,23 @@ impl HistorySet {
 }
 
 /// The part of an entry header that outlasts the membership.
-#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct Ancestry {
+    #[n(0)]
     pub ancestor_ids: HistorySet,
     /// The siblings that a primary has met. A history with any refuses the writes of clients.
+    #[n(1)]
     pub siblings: Siblings,
     /// Removed voters and the nodes that a force has superseded, oldest first. An old disk at such
     /// an address can lead at any later time.
+    #[n(2)]
     pub former_voters: Vec<NodeAddress>,
     /// Counts the changes of `former_voters`. If two groups of one history name each other there,
     /// the one with the lower count has the old disks.
+    #[n(3)]
     pub revision: u64,
     /// The results of `compute_skipped_positions` for the latest forces, oldest first.
+    #[n(4)]
     pub skipped_positions: Vec<Range<Position>>,
 }
 

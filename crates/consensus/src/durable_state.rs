@@ -4,7 +4,7 @@
 //! what it is. So a log without a state has lost it.
 //!
 //! ```text
-//! file = STATE_VERSION: u8 | DurableState (postcard) | crc32c(all before): u32le
+//! file = format_version: u8 | DurableState (postcard) | crc32c(all before): u32le
 //! ```
 
 use crate::ancestry::{HistoryId, HistorySet};
@@ -16,8 +16,9 @@ use crate::released_state::ReleasedState;
 use crc_fast::crc32_iscsi;
 use serde::{Deserialize, Serialize};
 use std::io;
-use vecgraft_model::{LogIndex, NodeAddress};
+use vecgraft_model::{ClusterVersion, LogIndex, NodeAddress};
 
+/// The format version at cluster version 4. From 5 on, the two are equal.
 const STATE_VERSION: u8 = 3;
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
@@ -65,6 +66,10 @@ pub struct DurableState {
     /// Set from a start at another address until a primary admits the node or it is forced. Never
     /// set on a voter.
     pub moved_from: Option<FormerRole>,
+    /// The latest that the host has applied. It selects the format of this state and of new entry
+    /// headers, and is stored as the former's version.
+    #[serde(skip)]
+    pub cluster_version: ClusterVersion,
 }
 
 /// The fields of `DurableState` that apply again if a moved directory returns to `address`.
@@ -87,8 +92,15 @@ pub struct PendingForce {
 
 impl DurableState {
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = postcard::to_extend(self, vec![STATE_VERSION])
-            .expect("encoding into a Vec cannot fail");
+        let body = postcard::to_stdvec(self).expect("encoding into a Vec cannot fail");
+        let mut bytes = match self.cluster_version {
+            ClusterVersion::TEST => [
+                vec![ClusterVersion::TEST.0],
+                ClusterVersion::toggle_test_encoding(&body),
+            ]
+            .concat(),
+            _ => [vec![STATE_VERSION], body].concat(),
+        };
         bytes.extend(crc32_iscsi(&bytes).to_le_bytes());
         bytes
     }
@@ -97,17 +109,22 @@ impl DurableState {
     pub fn decode(bytes: &[u8]) -> io::Result<Option<Self>> {
         let checked = (bytes.split_last_chunk())
             .filter(|(content, checksum)| crc32_iscsi(content).to_le_bytes() == **checksum);
-        match checked.map(|(content, _)| content) {
-            None => Ok(None),
-            Some([1 | 2, body @ ..]) => Ok(Some(ReleasedState::decode(body)?.into())),
-            Some([STATE_VERSION, body @ ..]) => {
-                Ok(Some(postcard::from_bytes(body).map_err(io::Error::other)?))
+        let Some((&[format_version, ref body @ ..], _)) = checked else {
+            return Ok(None);
+        };
+        let cluster_version = ClusterVersion::from_format_version(format_version)
+            .map_err(|error| io::Error::new(io::ErrorKind::Unsupported, error))?;
+        let state = match (format_version, cluster_version) {
+            (..STATE_VERSION, _) => Ok(ReleasedState::decode(body)?.into()),
+            (_, ClusterVersion::TEST) => {
+                postcard::from_bytes(&ClusterVersion::toggle_test_encoding(body))
             }
-            Some(content) => Err(io::Error::other(format!(
-                "the state file has version {:?}, expected 1 to {STATE_VERSION}",
-                content.first()
-            ))),
-        }
+            _ => postcard::from_bytes(body),
+        };
+        Ok(Some(Self {
+            cluster_version,
+            ..state.map_err(io::Error::other)?
+        }))
     }
 
     /// False if `stored` lacks only observations, without which the node can run safely.

@@ -11,6 +11,7 @@
 use crate::ancestry::{Ancestry, HistoryId, HistorySet};
 use crate::runtime::RaftRuntime;
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use openraft::EntryPayload;
 use openraft::entry::{RaftEntry, RaftPayload};
 use openraft::type_config::alias::{LeaderIdOf, LogIdOf, StoredMembershipOf, VoteOf};
@@ -56,7 +57,7 @@ pub fn get_next_generation_term(term: u64) -> u64 {
     (u64::from(get_generation(term)) + 1) << 32
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Record(pub Bytes);
 
 impl fmt::Display for Record {
@@ -72,9 +73,11 @@ impl fmt::Debug for Record {
 }
 
 /// Raft compares only logs of one history.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct History {
+    #[n(0)]
     pub cluster_id: u64,
+    #[n(1)]
     pub id: HistoryId,
 }
 
@@ -129,11 +132,14 @@ impl Header {
                 (encoded, ancestry)
             }),
             [HEADER_VERSION, body @ ..] => postcard::from_bytes(body),
-            _ => {
-                let version = bytes.first();
-                return Err(create_error(&format!(
-                    "version is {version:?}, expected 1 to {HEADER_VERSION}"
-                )));
+            [] | [0, ..] => return Err(create_error(&"it has no version")),
+            [version, ..] => {
+                let reason = format!(
+                    "the header of log entry {index} has format version {version}: this release \
+                     reads versions up to {HEADER_VERSION}; the data is intact, so start a later \
+                     release on it"
+                );
+                return Err(io::Error::new(io::ErrorKind::Unsupported, reason));
             }
         };
         let (encoded, ancestry) = decoded.map_err(|error| create_error(&error))?;
@@ -152,7 +158,7 @@ impl Header {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Entry {
     pub log_id: LogId,
     pub payload: Payload,

@@ -1,6 +1,6 @@
 //! Errors of the public API.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::path::PathBuf;
 use std::time::Duration;
 use thiserror::Error;
@@ -61,24 +61,34 @@ pub enum ProposeError {
 }
 
 /// Why an operator command was refused or did not complete.
-#[derive(Clone, Debug, Eq, Error, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Error, PartialEq, Encode, Decode)]
+#[cbor(flat)]
 pub enum OperatorError {
     #[error("this node is not the primary")]
+    #[n(0)]
     NotLeader,
     #[error("the primary {address} is reachable")]
-    PrimaryIsReachable { address: NodeAddress },
+    #[n(1)]
+    PrimaryIsReachable {
+        #[n(0)]
+        address: NodeAddress,
+    },
     /// Nothing was changed.
     #[error("{0}")]
-    Refused(String),
+    #[n(2)]
+    Refused(#[n(0)] String),
     /// Nothing was changed.
     #[error("this node is still verifying its data or writing its first checkpoint; try again")]
+    #[n(3)]
     Unprepared,
     /// The operation may still take effect.
     #[error("the change was interrupted and may still take effect: {0}")]
-    Interrupted(String),
+    #[n(4)]
+    Interrupted(#[n(0)] String),
     /// The operation may still take effect.
     #[error("{0} did not complete within {ms} ms", ms = .1.as_millis())]
-    Timeout(String, Duration),
+    #[n(5)]
+    Timeout(#[n(0)] String, #[n(1)] Duration),
 }
 
 impl From<std::io::Error> for OperatorError {

@@ -6,14 +6,16 @@
 
 use crate::error::OperatorError;
 use futures_util::future::BoxFuture;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use vecgraft_lifecycle::HostState;
 use vecgraft_model::{Lineage, LogIndex, Position};
 
 /// The history of the state that all entries of a log lead to.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct LogEnd {
+    #[n(0)]
     pub lineage: Lineage,
+    #[n(1)]
     pub position: Position,
 }
 

@@ -34,6 +34,12 @@ pub fn mark_backup(
     write_state_file(directory, &state.encode())
 }
 
+/// Fails if a later release has written the state in `directory`. Blocks, and changes no file.
+pub fn check_state_version(directory: &Path) -> Result<(), StartError> {
+    let bytes = read_state_file(directory)?.unwrap_or_default();
+    Ok(DurableState::decode(&bytes).map(drop)?)
+}
+
 pub fn create_backup_state(last_header: Option<&Header>) -> DurableState {
     DurableState {
         is_backup: true,

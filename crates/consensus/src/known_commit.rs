@@ -2,6 +2,7 @@
 
 use crate::entry::{Header, History, LogId, SessionId, create_log_id};
 use crate::membership::{Addresses, finish_change, list_addresses};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use vecgraft_model::LogIndex;
 
@@ -10,12 +11,16 @@ use vecgraft_model::LogIndex;
 pub type LogRank = (u64, Option<LogId>);
 
 /// An entry that is known to be committed. Its fields are plain, because the state file holds it.
-#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct KnownCommit {
+    #[n(0)]
     pub history: History,
+    #[n(1)]
     leader: (u64, SessionId),
+    #[n(2)]
     index: LogIndex,
     /// The voters once the membership change at this entry, if any, has ended.
+    #[n(3)]
     pub voters: Addresses,
 }
 

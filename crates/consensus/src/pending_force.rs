@@ -49,7 +49,12 @@ pub async fn undo_pending_force(log: &CachedLog, state_file: &dyn StateFile) -> 
         log.truncate_after(index).await?;
     }
     match force.previous_state {
-        Some(previous_state) => state = *previous_state,
+        Some(previous_state) => {
+            state = DurableState {
+                cluster_version: state.cluster_version,
+                ..*previous_state
+            }
+        }
         None => {
             (state.known_commit).take_if(|commit| commit.history.id == force.history_id);
             let voters = state.list_voters(Some(&log.read_header(index).await?));

@@ -14,7 +14,7 @@ use crate::message::{Request, Response};
 use crate::peer_state::PeerState;
 use crate::raft_clock::scale_call_timeout;
 use crate::supervisor::Supervisor;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::io;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -24,11 +24,15 @@ use vecgraft_model::NodeAddress;
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// All that Raft needs to know of a session that has stopped.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Encode, Decode)]
 pub struct StoppedSession {
+    #[n(0)]
     pub id: SessionId,
+    #[n(1)]
     pub generation: u32,
+    #[cbor(n(2), with = "crate::raft_encoding")]
     pub vote: LeaderId,
+    #[cbor(n(3), with = "crate::raft_encoding")]
     pub last_log_id: LogId,
 }
 

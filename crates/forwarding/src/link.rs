@@ -3,7 +3,7 @@
 //! Invariant: a link for reads or writes reaches only the process and the cluster that its
 //! [`Target`] names. The transport has compared the cluster names before.
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::time::Duration;
 use vecgraft_model::{NodeAddress, NodeRole, Position};
 use vecgraft_transport::{PeerConnection, Service, Transport, TransportError};
@@ -21,10 +21,12 @@ pub(crate) fn compute_size_allowance(byte_count: usize) -> Duration {
 }
 
 /// One run of a node's process in one cluster.
-#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Eq, Hash, PartialEq, Encode, Decode)]
 pub struct NodeIdentity {
+    #[n(0)]
     pub cluster_id: u64,
     /// Random. A restart can change a node's history, so its earlier reports do not apply.
+    #[n(1)]
     pub instance_id: u64,
 }
 
@@ -43,23 +45,31 @@ pub struct Target {
     pub queue_delay: Duration,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct WriteLinkRequest {
     /// Random, and equal in all links of one run of a router.
+    #[n(0)]
     pub router_id: u64,
     /// Grows with each link of that router.
+    #[n(1)]
     pub epoch: u64,
     /// The link's writes are valid only in this leadership.
+    #[n(2)]
     pub leadership_nonce: u64,
     /// The router has no room for a larger reply to one transaction.
+    #[n(3)]
     pub max_reply_bytes: usize,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
+#[cbor(flat)]
 pub enum LinkKind {
+    #[n(0)]
     Reports,
-    Reads(NodeIdentity),
-    Writes(NodeIdentity, WriteLinkRequest),
+    #[n(1)]
+    Reads(#[n(0)] NodeIdentity),
+    #[n(2)]
+    Writes(#[n(0)] NodeIdentity, #[n(1)] WriteLinkRequest),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -15,7 +15,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use vecgraft_model::LogIndex;
 use vecgraft_state::holders::VectorRequest;
-use vecgraft_transport::{PeerConnection, Service, Transport, TransportError};
+use vecgraft_transport::{Packed, PeerConnection, Service, Transport, TransportError};
 
 /// If no byte arrives for this long and a round trip while a request is unanswered, all fail and the
 /// connection is replaced. A paused node completes no handshake, so it then gets no more requests.
@@ -171,11 +171,11 @@ async fn exchange_messages(
         status_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         status_timer.reset();
         let create_status_batch = || vec![(0, Request::Status(*reader_status.lock()))];
-        writer.send(&create_status_batch()).await?;
+        writer.send(&Packed(create_status_batch())).await?;
         loop {
             tokio::select! {
                 _ = status_timer.tick() => {
-                    writer.send(&create_status_batch()).await?;
+                    writer.send(&Packed(create_status_batch())).await?;
                     continue;
                 }
                 call_count = calls.recv_many(&mut new_calls, MAX_BATCH_LENGTH) => if call_count == 0 {
@@ -188,12 +188,12 @@ async fn exchange_messages(
                     sent_calls.lock().insert(id, call);
                     (id, request)
                 }));
-            writer.send(&batch).await?;
+            writer.send(&Packed(&batch)).await?;
         }
     };
     let receive_replies = async {
         loop {
-            for (id, reply) in reader.receive::<ReplyBatch>().await? {
+            for (id, reply) in reader.receive::<Packed<ReplyBatch>>().await?.0 {
                 if let Some(mut call) = sent_calls.lock().remove(&id) {
                     call.result = Some(reply);
                 }

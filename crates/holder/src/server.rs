@@ -18,7 +18,7 @@ use vecgraft_model::LogIndex;
 use vecgraft_state::Store;
 use vecgraft_state::holders::VectorRequest;
 use vecgraft_threads::roles::HOLDER;
-use vecgraft_transport::{PeerConnection, TransportError};
+use vecgraft_transport::{Packed, PeerConnection, TransportError};
 
 /// Reading this many bytes of vectors takes about 100 µs, for which it delays its batch.
 const MAX_SHORT_BYTES: usize = 1 << 20;
@@ -102,9 +102,9 @@ impl HolderServer {
                 biased;
                 Some(Ok(reply)) = long_jobs.join_next() => replies.push(reply),
                 _ = heartbeat_timer.tick(), if !long_jobs.is_empty() => is_heartbeat_due = true,
-                batch = connection.receive::<RequestBatch>() => {
+                batch = connection.receive::<Packed<RequestBatch>>() => {
                     let recent_versions = self.readers.lock().versions.clone();
-                    for (id, request) in batch? {
+                    for (id, request) in batch?.0 {
                         let request = match request {
                             Request::Vectors(request) => request,
                             Request::Status(new_status) => {
@@ -130,7 +130,9 @@ impl HolderServer {
             }
             replies.extend(std::iter::from_fn(|| long_jobs.try_join_next()).flatten());
             if is_heartbeat_due || !replies.is_empty() {
-                connection.send_unless_idle(&replies, SEND_TIMEOUT).await?;
+                connection
+                    .send_unless_idle(&Packed(&replies), SEND_TIMEOUT)
+                    .await?;
             }
         }
     }

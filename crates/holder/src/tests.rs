@@ -9,7 +9,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use vecgraft_model::TableId;
 use vecgraft_suspension::{JobStack, SuspendableJob};
-use vecgraft_transport::{PeerConnection, Transport, TransportError};
+use vecgraft_transport::{Packed, PeerConnection, Transport, TransportError};
 
 #[derive(Clone, Copy)]
 enum Behavior {
@@ -35,7 +35,7 @@ async fn follow_script(
     behaviors: Arc<Mutex<Vec<Behavior>>>,
 ) -> Result<(), TransportError> {
     loop {
-        let batch: RequestBatch = connection.receive().await?;
+        let Packed::<RequestBatch>(batch) = connection.receive().await?;
         let behavior = behaviors.lock()[holder_index];
         let mut replies = ReplyBatch::new();
         for (id, request) in batch.into_iter().rev() {
@@ -55,7 +55,7 @@ async fn follow_script(
             }
         }
         if !replies.is_empty() {
-            connection.send(&replies).await?;
+            connection.send(&Packed(&replies)).await?;
         }
     }
 }

@@ -8,19 +8,22 @@
 //! frame left over from a segment file's earlier use is invalid.
 
 use bytes::{Buf, BufMut, Bytes};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use vecgraft_model::LogIndex;
 
 /// The four fixed fields above.
 pub(crate) const PREFIX_BYTES: usize = 20;
 const CHECKSUM_BYTES: usize = 4;
 
-#[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, PartialEq, Encode, Decode)]
 pub struct LogEntry {
+    #[n(0)]
     pub index: LogIndex,
     /// Opaque, owned by consensus.
+    #[cbor(n(1), with = "vecgraft_model::cbor")]
     pub header: Bytes,
     /// Empty if the entry carries no record.
+    #[cbor(n(2), with = "vecgraft_model::cbor")]
     pub record: Bytes,
 }
 

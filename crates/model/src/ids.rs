@@ -1,5 +1,6 @@
 //! Identifiers that are equal on every node of a cluster.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -16,14 +17,30 @@ impl SlotIndex {
 }
 
 /// Identifies a vector table and the graph over it. Never reused.
-#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
-pub struct TableId(pub u32);
+#[derive(
+    Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+pub struct TableId(#[n(0)] pub u32);
 
 /// Client-visible position in the cluster's stream. Increasing, below 2^53, with gaps.
 #[derive(
-    Clone, Copy, Debug, Default, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    Eq,
+    Hash,
+    Ord,
+    PartialEq,
+    PartialOrd,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
 )]
-pub struct Position(pub u64);
+#[cbor(transparent)]
+pub struct Position(#[n(0)] pub u64);
 
 /// A forced history starts this far above every reached node, for the last writes of a lost primary.
 pub const MIN_FORCED_POSITION_GAP: u64 = 1 << 20;

@@ -5,6 +5,8 @@
 
 mod aggregation;
 pub mod cancellation;
+pub mod cbor;
+mod cluster_version;
 mod command;
 mod error;
 mod geo;
@@ -20,6 +22,7 @@ mod text;
 mod value;
 
 pub use aggregation::*;
+pub use cluster_version::*;
 pub use command::*;
 pub use error::*;
 pub use geo::*;

@@ -2,32 +2,39 @@
 //! log entries at which they diverge were purged.
 
 use crate::Position;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// Leaderships kept in addition to the first one.
 const MAX_RECENT_LEADERSHIP_COUNT: usize = 4096;
 
 /// One period of a node as the primary.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct Leadership {
     /// Random, so a primary that returns with an old disk never repeats one.
+    #[n(0)]
     pub nonce: u64,
     /// Last position of the previous leadership.
+    #[n(1)]
     pub parent_position: Position,
     /// True if `FAILOVER FORCE` started the leadership.
+    #[n(2)]
     pub is_forced: bool,
 }
 
-#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct Lineage {
+    #[n(0)]
     leaderships: Vec<Leadership>,
 }
 
 /// Identifies a state among all histories, which a position alone does not.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct HistoryPoint {
     /// The nonce of the latest leadership that the state has applied.
+    #[n(0)]
     pub nonce: u64,
+    #[n(1)]
     pub position: Position,
 }
 

@@ -1,6 +1,7 @@
 //! What a node reports about itself, to operators and to other nodes.
 
-use crate::{HistoryPoint, LogIndex, Position};
+use crate::{ClusterVersion, HistoryPoint, LogIndex, Position};
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_READY_MAX_LAG_MS: u64 = 5000;
@@ -10,24 +11,34 @@ const PEER_LAG_TOLERANCE_MS: u64 = 1000;
 /// `host:port` at which a node accepts clients and other nodes.
 pub type NodeAddress = String;
 
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum NodeRole {
     /// Has applied every committed write and accepts new ones.
+    #[n(0)]
     Primary,
+    #[n(1)]
     Voter,
     #[default]
+    #[n(2)]
     ReadReplica,
 }
 
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 #[serde(rename_all = "snake_case")]
 pub enum ServingState {
+    #[n(0)]
     Serving,
     #[default]
+    #[n(1)]
     Syncing,
+    #[n(2)]
     CatchingUp,
+    #[n(3)]
     Rebuilding,
     /// Only in another node's list: a voter that has stopped reporting.
+    #[n(4)]
     Unreachable,
 }
 
@@ -44,13 +55,18 @@ impl ServingState {
 }
 
 /// How a node last obtained its state.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 #[serde(rename_all = "snake_case")]
 pub enum SyncMode {
     #[default]
+    #[n(0)]
     None,
+    #[n(1)]
     Graph,
+    #[n(2)]
     Rebuild,
+    #[n(3)]
     Resume,
 }
 
@@ -66,10 +82,13 @@ impl SyncMode {
 }
 
 /// Progress of either stage of a sync, or of loading a checkpoint.
-#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct SyncProgress {
+    #[n(0)]
     pub received_bytes: u64,
+    #[n(1)]
     pub total_bytes: u64,
+    #[n(2)]
     pub elapsed_ms: u64,
 }
 
@@ -85,55 +104,95 @@ impl SyncProgress {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, Encode, Decode)]
+#[serde(default)]
 pub struct NodeStatus {
+    #[n(0)]
     pub address: NodeAddress,
+    #[n(1)]
     pub role: NodeRole,
     /// True for a voter that does not yet vote, serve and have a recoverable store.
+    #[n(2)]
     pub is_recovering: bool,
+    #[n(3)]
     pub state: ServingState,
     /// True if the node serves with a lag within its `--ready-max-lag-ms`. Without that flag, also for a
     /// read replica that has no primary and [is current](Self::is_current_among).
+    #[n(4)]
     pub is_ready: bool,
     /// Time since the node reported this status.
+    #[n(5)]
     pub age_ms: u64,
     /// Why the node is not ready, not following or refusing writes, for operators. Empty otherwise.
+    #[n(6)]
     pub detail: String,
+    #[n(7)]
     pub position: Position,
     /// `None` without a store. Its position can trail `position` by the batch that is being applied.
+    #[n(8)]
     pub history_point: Option<HistoryPoint>,
+    #[n(9)]
     pub applied_index: LogIndex,
+    #[n(10)]
     pub shard_count: u32,
+    #[n(11)]
     pub key_count: u64,
+    #[n(12)]
     pub lag_ms: u64,
+    #[n(13)]
     pub last_sync_mode: SyncMode,
     /// The chunk bytes of the last first stage, as they were on the wire.
+    #[n(14)]
     pub last_sync_bytes: u64,
+    #[n(15)]
     pub rebuild_count: u64,
     /// False on a node that plans its own links after a rebuild.
+    #[n(16)]
     pub holds_shared_graph: bool,
     /// The share of the full-precision vectors that the node holds, rounded down. 0 while syncing.
+    #[n(17)]
     pub local_vector_percent: u8,
     /// The node follows a primary, and has yet to write the checkpoint from which a restart resumes.
+    #[n(18)]
     pub awaits_first_checkpoint: bool,
+    #[n(19)]
     pub stores_vectors_on_disk: bool,
+    #[n(20)]
     pub memory_limit_bytes: u64,
     /// The node keeps data beyond its memory limit. If it is a voter, the primary adds no more.
+    #[n(21)]
     pub exceeds_memory_limit: bool,
     /// The node has reached its disk reserve. The primary adds no data unless a quorum has space.
+    #[n(22)]
     pub is_disk_low: bool,
     /// What the node's process and its disk can still take. They bound the primary's next record.
+    #[n(23)]
     pub free_memory_bytes: u64,
+    #[n(24)]
     pub spare_disk_bytes: u64,
     /// The process is close to the memory of its machine or cgroup.
+    #[n(25)]
     pub is_memory_low: bool,
     /// True if the cluster has two or more voters.
+    #[n(26)]
     pub is_durable: bool,
+    #[n(27)]
     pub primary_address: Option<NodeAddress>,
     /// The node from which this one receives the stream.
+    #[n(28)]
     pub upstream_address: Option<NodeAddress>,
+    #[n(29)]
     pub sync_progress: Option<SyncProgress>,
+    #[n(30)]
     pub searches_per_second: u64,
+    /// The version of the node's binary, such as `0.4.0`.
+    #[n(31)]
+    pub release: String,
+    /// The latest that the node has applied. No release without it can replace the node.
+    #[n(32)]
+    pub cluster_version: ClusterVersion,
+    #[n(33)]
+    pub max_cluster_version: ClusterVersion,
 }
 
 impl NodeStatus {

@@ -34,6 +34,7 @@ impl BatchPlan<'_> {
                 swept_version: catalog.version + 1,
                 next_table_id: catalog.next_table_id,
                 graph_epoch: catalog.graph_epoch,
+                cluster_version: catalog.cluster_version,
                 lineage: std::mem::take(&mut catalog.lineage),
                 ..Catalog::default()
             };

@@ -85,6 +85,7 @@ impl BatchPlan<'_> {
         }
         RecordDraft {
             header: Record {
+                cluster_version: self.overlay.catalog.cluster_version,
                 parent_hash: parent.record_hash,
                 position: self.position,
                 digests,

@@ -88,6 +88,8 @@ pub enum Maintenance {
     /// Makes this node's graph the shared one. Planning a transaction on a local graph implies it.
     BeginGraphEpoch,
     Calibration(Arc<Calibration>),
+    /// Its record is the first in the formats of this version.
+    RaiseClusterVersion(vecgraft_model::ClusterVersion),
 }
 
 pub struct PlannedBatch {
@@ -558,6 +560,11 @@ impl BatchPlan<'_> {
                 return;
             }
             Maintenance::BeginGraphEpoch => self.begin_graph_epoch(),
+            &Maintenance::RaiseClusterVersion(version) => {
+                if version > self.overlay.catalog.cluster_version {
+                    self.edit_catalog().cluster_version = version;
+                }
+            }
             Maintenance::Calibration(calibration) => {
                 let table_index = self.overlay.catalog.tables.iter().position(|table| {
                     table.id == calibration.table_id

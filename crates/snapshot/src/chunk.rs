@@ -1,42 +1,68 @@
 //! Names the chunks of a snapshot, and divides a section's rows into them.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use vecgraft_memory::CONTIGUOUS_ROW_COUNT;
 use vecgraft_model::TableId;
 
 /// Checkpoints store the variants' indexes.
-#[derive(Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(flat)]
 pub enum ChunkId {
     /// Only in checkpoints of versions 1 to 3, like `Labels`. `KeyRange` replaces both.
+    #[n(0)]
     Documents {
+        #[n(0)]
         stripe_index: u32,
+        #[n(1)]
         chunk_index: u32,
     },
+    #[n(1)]
     Labels {
+        #[n(0)]
         table_id: TableId,
+        #[n(1)]
         chunk_index: u32,
     },
+    #[n(2)]
     Links {
+        #[n(0)]
         table_id: TableId,
+        #[n(1)]
         chunk_index: u32,
     },
+    #[n(3)]
     Vectors {
+        #[n(0)]
         table_id: TableId,
+        #[n(1)]
         chunk_index: u32,
     },
     /// `is_replacement` selects the quantizer that was replacing the current one at S.
+    #[n(4)]
     Codes {
+        #[n(0)]
         table_id: TableId,
+        #[n(1)]
         is_replacement: bool,
+        #[n(2)]
         chunk_index: u32,
     },
+    #[n(5)]
     Checksums {
+        #[n(0)]
         table_id: TableId,
+        #[n(1)]
         chunk_index: u32,
     },
+    #[n(6)]
     KeyRange {
+        #[n(0)]
         stripe_index: u32,
+        #[n(1)]
         chunk_index: u32,
     },
 }

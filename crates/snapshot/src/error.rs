@@ -1,14 +1,14 @@
 //! Failures of reading, loading and verifying a snapshot.
 
 use crate::{ChunkId, LargeDocument};
-use vecgraft_model::LogIndex;
+use vecgraft_model::{LaterFormatError, LogIndex};
 use vecgraft_state::CreateError;
 use vecgraft_vectors::VectorError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SnapshotError {
-    #[error("snapshot format_version is {actual}: expected {expected}")]
-    UnsupportedVersion { expected: u8, actual: u8 },
+    #[error("cannot load the snapshot: {0}")]
+    UnsupportedVersion(#[from] LaterFormatError),
     #[error("the snapshot's manifest is malformed: {0}")]
     MalformedManifest(String),
     #[error("chunk {0:?} is not in the manifest")]

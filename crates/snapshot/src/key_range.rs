@@ -6,7 +6,7 @@
 
 use crate::SnapshotError;
 use crc_fast::{CrcAlgorithm, Digest};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::ops::ControlFlow;
 use vecgraft_model::LogIndex;
 use vecgraft_state::document::Document;
@@ -15,8 +15,8 @@ use vecgraft_state::varint::{push_string, push_varint};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Orders all keys: by their [`KeyHash`], and then by a second hash of 64 bits.
-#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
-pub struct KeyRank(u64, u64);
+#[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd, Encode, Decode)]
+pub struct KeyRank(#[n(0)] u64, #[n(1)] u64);
 
 impl KeyRank {
     #[inline]
@@ -47,21 +47,26 @@ pub struct ChunkPart {
 }
 
 /// Describes the bytes that were read for a [`ChunkPart`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct PartBounds {
     /// The bytes hold no effect of a later log entry.
+    #[n(0)]
     pub upper_bound: LogIndex,
     /// The `first_rank` of the next part, or `None` if this one ends the chunk.
+    #[n(1)]
     pub next_rank: Option<KeyRank>,
 }
 
 /// The first document of a [`ChunkPart`], which alone exceeds `max_bytes`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub struct LargeDocument {
+    #[n(0)]
     pub rank: KeyRank,
     /// With its length prefix.
+    #[n(1)]
     pub byte_count: usize,
     /// CRC-32C of those bytes.
+    #[n(2)]
     pub checksum: u32,
 }
 

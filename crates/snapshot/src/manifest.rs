@@ -14,12 +14,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_graph::CodeSection;
 use vecgraft_memory::CONTIGUOUS_ROW_COUNT;
-use vecgraft_model::{Cursor, Lineage, TableId};
+use vecgraft_model::{ClusterVersion, Cursor, Lineage, TableId};
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::keyspace::ShardLayout;
 
-/// Covers the manifest and the chunks.
-const FORMAT_VERSION: u8 = 4;
 /// 32 TiB in chunks of the largest size.
 const MAX_CHUNK_COUNT: u64 = 1 << 24;
 /// Has no chunks. It defers the vectors of a table that no search reads.
@@ -267,30 +265,35 @@ impl Manifest {
         .ok()
     }
 
+    /// The format version, which also covers the chunks, is the cluster version at S.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(&*self.0, vec![FORMAT_VERSION])
-            .expect("a manifest has no unserializable value")
+        let version = self.0.catalog.cluster_version;
+        let bytes = postcard::to_extend(&*self.0, vec![version.0]);
+        let mut bytes = bytes.expect("a manifest has no unserializable value");
+        if version == ClusterVersion::TEST {
+            bytes.splice(1.., ClusterVersion::toggle_test_encoding(&bytes[1..]));
+        }
+        bytes
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, SnapshotError> {
         let malformed = SnapshotError::MalformedManifest;
-        let (&actual, body) = bytes
-            .split_first()
-            .ok_or(malformed("it is empty".to_owned()))?;
-        let data = match actual {
+        let [format_version @ 1..=u8::MAX, ref body @ ..] = *bytes else {
+            return Err(malformed("it has no version".to_owned()));
+        };
+        let cluster_version = ClusterVersion::from_format_version(format_version)?;
+        let data = match format_version {
             // Version 1 also lacks the last two fields.
             1 => decode_old_version::<vecgraft_state::version_1::Catalog>(body, &[0, 0]),
             2 => decode_old_version::<vecgraft_state::version_2::Catalog>(body, &[]),
             3 => decode_old_version::<vecgraft_state::version_3::Catalog>(body, &[]),
-            FORMAT_VERSION => postcard::from_bytes(body),
-            _ => {
-                return Err(SnapshotError::UnsupportedVersion {
-                    expected: FORMAT_VERSION,
-                    actual,
-                });
+            _ if cluster_version == ClusterVersion::TEST => {
+                postcard::from_bytes(&ClusterVersion::toggle_test_encoding(body))
             }
+            _ => postcard::from_bytes(body),
         };
-        let data = data.map_err(|error| malformed(error.to_string()))?;
+        let mut data = data.map_err(|error| malformed(error.to_string()))?;
+        Arc::make_mut(&mut data.catalog).cluster_version = cluster_version;
         let manifest = Self(Arc::new(data));
         manifest.check_invariants().map_err(malformed)?;
         Ok(manifest)
@@ -456,7 +459,11 @@ fn decode_old_version<OldCatalog: serde::de::DeserializeOwned + Into<Catalog>>(
 /// In postcard this equals the byte string that [`Manifest::encode`] returns, which is never built.
 impl Serialize for Manifest {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let content = (FORMAT_VERSION, &*self.0);
+        let version = self.0.catalog.cluster_version;
+        if version == ClusterVersion::TEST {
+            return serializer.serialize_bytes(&self.encode());
+        }
+        let content = (version.0, &*self.0);
         let counter = postcard::ser_flavors::Size::default();
         let byte_count = postcard::serialize_with_flavor(&content, counter);
         let byte_count: usize = byte_count.map_err(serde::ser::Error::custom)?;
@@ -469,5 +476,24 @@ impl TryFrom<&[u8]> for Manifest {
 
     fn try_from(bytes: &[u8]) -> Result<Self, SnapshotError> {
         Self::decode(bytes)
+    }
+}
+
+impl<Context> minicbor::Encode<Context> for Manifest {
+    fn encode<Output: minicbor::encode::Write>(
+        &self,
+        encoder: &mut minicbor::Encoder<Output>,
+        _: &mut Context,
+    ) -> Result<(), minicbor::encode::Error<Output::Error>> {
+        encoder.bytes(&Manifest::encode(self)).map(drop)
+    }
+}
+
+impl<Context> minicbor::Decode<'_, Context> for Manifest {
+    fn decode(
+        decoder: &mut minicbor::Decoder<'_>,
+        _: &mut Context,
+    ) -> Result<Self, minicbor::decode::Error> {
+        Manifest::decode(decoder.bytes()?).map_err(minicbor::decode::Error::message)
     }
 }

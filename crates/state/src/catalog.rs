@@ -44,6 +44,9 @@ pub struct Catalog {
     pub payload_table_ids: Vec<TableId>,
     /// True until the sweep has passed the documents of formats 1 to 3, whose fields are all resident.
     pub has_resident_payload: bool,
+    /// Stored as the format version of the record or manifest that holds the catalog.
+    #[serde(skip)]
+    pub cluster_version: ClusterVersion,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -313,7 +316,9 @@ impl Catalog {
             3 => postcard::from_bytes::<crate::version_3::Catalog>(bytes).map(Self::from),
             _ => postcard::from_bytes(bytes),
         };
-        let catalog = catalog.map_err(|error| error.to_string())?;
+        let mut catalog = catalog.map_err(|error| error.to_string())?;
+        catalog.cluster_version = ClusterVersion::from_format_version(format_version)
+            .map_err(|error| error.to_string())?;
         catalog.check_invariants()?;
         Ok(catalog)
     }

@@ -13,10 +13,10 @@ use crate::table::Table;
 use crate::value_check::check_vector;
 use bytes::Bytes;
 use hashbrown::HashMap;
+use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::mem::{replace, take};
 use std::time::Instant;
@@ -36,12 +36,15 @@ const RECENT_TRAFFIC_SECONDS: f64 = 16.0;
 /// A query is not sampled if its vector and its encoded filter are longer.
 const MAX_QUERY_BYTES: usize = 32 << 10;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub struct QuerySample {
+    #[n(0)]
     pub table_id: TableId,
     /// The vector, followed by the filter in postcard encoding unless that is `Filter::All`.
+    #[cbor(n(1), with = "vecgraft_model::cbor")]
     pub query: Bytes,
     /// The number of queries that it stands for.
+    #[n(2)]
     pub weight: u64,
 }
 

@@ -27,10 +27,11 @@ use crate::varint::*;
 use output::RecordOutput;
 use std::ops::Range;
 use std::sync::Arc;
-use vecgraft_model::{Cursor, Digests, LogIndex, Position, SlotIndex, TableId};
+use vecgraft_model::{
+    ClusterVersion, Cursor, Digests, LaterFormatError, LogIndex, Position, SlotIndex, TableId,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT_VERSION: u8 = 4;
 const CLEARS_KEYSPACE: u8 = 1;
 const BEGINS_GRAPH_EPOCH: u8 = 2;
 const HAS_CATALOG: u8 = 4;
@@ -41,6 +42,8 @@ const HAS_PATCHES: u8 = 16;
 
 #[derive(Debug, Default)]
 pub struct Record<'a> {
+    /// That of the catalog after this record. It is the format version of the encoding.
+    pub cluster_version: ClusterVersion,
     /// Hash of the record after which this one was planned.
     pub parent_hash: u64,
     pub position: Position,
@@ -109,6 +112,14 @@ pub fn compute_record_hash(bytes: &[u8]) -> u64 {
     xxh3_64(bytes)
 }
 
+/// Returns the bits that are inverted in each `u64` of an encoded header.
+fn get_word_mask(cluster_version: ClusterVersion) -> u64 {
+    match cluster_version {
+        ClusterVersion::TEST => u64::MAX,
+        _ => 0,
+    }
+}
+
 impl<'a> Record<'a> {
     pub fn encode_record(&self) -> Vec<u8> {
         let mut output = RecordOutput::new(self.estimate_byte_count());
@@ -119,7 +130,7 @@ impl<'a> Record<'a> {
             | (u8::from(!self.patches.is_empty()) * HAS_PATCHES);
         output
             .bytes
-            .extend([FORMAT_VERSION, flags, self.sweep_percent]);
+            .extend([self.cluster_version.0, flags, self.sweep_percent]);
         let Digests {
             documents,
             vectors,
@@ -127,7 +138,9 @@ impl<'a> Record<'a> {
         } = self.digests;
         let words = [self.parent_hash, self.position.0, documents, vectors, links];
         for word in words.into_iter().chain(self.epoch_links_digest) {
-            output.bytes.extend(word.to_le_bytes());
+            output
+                .bytes
+                .extend((word ^ get_word_mask(self.cluster_version)).to_le_bytes());
         }
         if let Some(catalog) = &self.catalog {
             push_string(&mut output.bytes, &catalog.encode_catalog());
@@ -172,13 +185,8 @@ impl<'a> Record<'a> {
     }
 
     /// Fails if a later release has written the encoded record, which is then intact.
-    pub fn check_format_version(bytes: &[u8]) -> Result<(), String> {
-        match bytes.first() {
-            Some(&version) if version > FORMAT_VERSION => Err(format!(
-                "the record has format version {version}: this release reads versions 1 to {FORMAT_VERSION}"
-            )),
-            _ => Ok(()),
-        }
+    pub fn check_format_version(bytes: &[u8]) -> Result<(), LaterFormatError> {
+        ClusterVersion::from_format_version(bytes.first().copied().unwrap_or(0)).map(drop)
     }
 
     /// Returns whether an encoded record has a catalog.
@@ -196,17 +204,20 @@ impl<'a> Record<'a> {
             )
         };
         let [format_version, flags, sweep_percent] = take_array(input).ok_or_else(truncated)?;
-        if !(1..=FORMAT_VERSION).contains(&format_version) || flags >= 2 * HAS_PATCHES {
+        let cluster_version = ClusterVersion::from_format_version(format_version)
+            .map_err(|error| error.to_string())?;
+        if format_version == 0 || flags >= 2 * HAS_PATCHES {
             return Err(format!(
-                "format_version {format_version} with flags {flags:#x} is not supported: expected version 1 to {FORMAT_VERSION}"
+                "format_version {format_version} with flags {flags:#x} is invalid"
             ));
         }
         let mut take_word = || {
             take_array(input)
-                .map(u64::from_le_bytes)
+                .map(|bytes| u64::from_le_bytes(bytes) ^ get_word_mask(cluster_version))
                 .ok_or_else(truncated)
         };
         let mut record = Self {
+            cluster_version,
             parent_hash: take_word()?,
             position: Position(take_word()?),
             digests: Digests {

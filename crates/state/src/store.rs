@@ -206,6 +206,10 @@ impl Store {
         self.state.read().catalog.lineage.clone()
     }
 
+    pub fn get_cluster_version(&self) -> vecgraft_model::ClusterVersion {
+        self.state.read().catalog.cluster_version
+    }
+
     pub fn get_key_count(&self) -> u64 {
         self.state.read().count_keys()
     }

@@ -76,6 +76,7 @@ impl From<Catalog> for catalog::Catalog {
             backfilled_ids: Vec::new(),
             payload_table_ids: Vec::new(),
             has_resident_payload: true,
+            cluster_version: vecgraft_model::ClusterVersion::OLDEST,
         }
     }
 }

@@ -10,7 +10,7 @@ use crate::version_2_schema::{IndexEntry, VectorOptions};
 use bytes::Bytes;
 use serde::Deserialize;
 use std::sync::Arc;
-use vecgraft_model::{Lineage, TableId};
+use vecgraft_model::{ClusterVersion, Lineage, TableId};
 
 #[derive(Deserialize)]
 pub struct Catalog {
@@ -67,6 +67,7 @@ impl From<Catalog> for catalog::Catalog {
             backfilled_ids: old.backfilled_ids,
             payload_table_ids: Vec::new(),
             has_resident_payload: true,
+            cluster_version: ClusterVersion::OLDEST,
         }
     }
 }

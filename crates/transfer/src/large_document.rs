@@ -11,15 +11,17 @@ use crate::protocol::{
 };
 use crate::receive_window::ReceiveWindow;
 use crc_fast::{CrcAlgorithm, Digest};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use vecgraft_model::LogIndex;
 use vecgraft_store::LargeDocument;
 use vecgraft_transport::{PeerConnection, TransportError};
 
 /// Follows the bytes of a large document.
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct Trailer {
+    #[n(0)]
     upper_bound: LogIndex,
+    #[n(1)]
     has_changed: bool,
 }
 

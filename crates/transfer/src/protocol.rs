@@ -1,4 +1,4 @@
-//! Messages of the transfer service. The transport's wire version covers them.
+//! Messages of the transfer service.
 //!
 //! ```text
 //! join connection:        Hello::Join -> JoinReply, then from a tracked member
@@ -17,8 +17,7 @@ use crate::TransferError;
 use crate::planning::member_list::Introduction;
 use crate::planning::{SourceRole, SwarmId};
 use crate::receive_window::ReceiveWindow;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::future::Future;
 use std::io;
 use std::pin::pin;
@@ -37,39 +36,60 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// The receive buffer grows by at most this much ahead of the bytes that have arrived.
 const MAX_BUFFER_GROWTH_BYTES: usize = 4 << 20;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
+#[cbor(flat)]
 pub enum Hello {
+    #[n(0)]
     Join {
+        #[n(0)]
         address: NodeAddress,
+        #[n(1)]
         request: JoinRequest,
     },
+    #[n(1)]
     Read {
+        #[n(0)]
         address: NodeAddress,
+        #[n(1)]
         swarm_id: SwarmId,
     },
     /// The sender loaded a snapshot that was damaged although every chunk passed its checksum.
+    #[n(2)]
     Scrub,
+    #[n(3)]
     GraphHeaders {
+        #[n(0)]
         swarm_id: SwarmId,
     },
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Encode, Decode)]
+#[cbor(flat)]
 pub enum JoinRequest {
     /// Asks for a recent first-stage manifest, shared with the other nodes that are syncing now.
+    #[n(0)]
     Snapshot,
     /// Asks for a new manifest that lists links only.
+    #[n(1)]
     Links,
     /// Asks for a manifest that lists vectors only, shared with other nodes if `is_shared`.
-    Vectors { is_shared: bool },
+    #[n(2)]
+    Vectors {
+        #[n(0)]
+        is_shared: bool,
+    },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct JoinGrant {
+    #[n(0)]
     pub swarm_id: SwarmId,
+    #[n(1)]
     pub manifest: Manifest,
     /// There are none unless the member loads graphs anew.
+    #[n(2)]
     pub graph_header_count: usize,
+    #[n(3)]
     pub introduction: Introduction,
 }
 
@@ -77,34 +97,49 @@ pub type JoinReply = Result<JoinGrant, Refusal>;
 pub type HeaderReply = Result<Payload, Refusal>;
 pub type ScrubReply = Result<(), Refusal>;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
+#[cbor(flat)]
 pub enum ReadReply {
     /// The members from which a relay fetches. It precedes the relay's decision.
-    Peers(Vec<NodeAddress>),
-    Accepted(ReadGrant),
+    #[n(0)]
+    Peers(#[n(0)] Vec<NodeAddress>),
+    #[n(1)]
+    Accepted(#[n(0)] ReadGrant),
     /// The node is neither the origin nor a member of the swarm, and serves no other connection of it.
+    #[n(2)]
     NeedsManifest,
-    Refused(Refusal),
+    #[n(3)]
+    Refused(#[n(0)] Refusal),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct ReadGrant {
+    #[n(0)]
     pub role: SourceRole,
     /// The connection's round trip without the queue on the sender's link.
+    #[n(1)]
     pub base_round_trip: Duration,
     /// As in a [`ChunkReply`].
+    #[n(2)]
     pub announced_indexes: Vec<u32>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, Encode, Decode, thiserror::Error)]
+#[cbor(flat)]
 pub enum Refusal {
     #[error("it is not serving")]
+    #[n(0)]
     NotServing,
     #[error("it has reached its limit of receivers; retry_delay is {retry_delay:?}")]
-    Busy { retry_delay: Duration },
+    #[n(1)]
+    Busy {
+        #[n(0)]
+        retry_delay: Duration,
+    },
     /// The node's state cannot supply this manifest or chunk, or not yet.
     #[error("{0}")]
-    Unavailable(String),
+    #[n(2)]
+    Unavailable(#[n(0)] String),
 }
 
 impl From<SnapshotError> for Refusal {
@@ -113,50 +148,68 @@ impl From<SnapshotError> for Refusal {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
+#[cbor(flat)]
 pub enum ChunkRequest {
-    Part(PartRequest),
+    #[n(0)]
+    Part(#[n(0)] PartRequest),
     /// Waits briefly for a relay to load a chunk, and keeps the connection open.
+    #[n(1)]
     Poll,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Encode, Decode)]
 pub struct PartRequest {
+    #[n(0)]
     pub chunk_id: ChunkId,
     /// The chunk's index in the transfer order.
+    #[n(1)]
     pub chunk_index: u32,
     /// The receiver has the documents of a key range before this rank.
+    #[n(2)]
     pub first_rank: KeyRank,
+    #[n(3)]
     pub needs_offer: bool,
     /// The link limits the receiver's fetch.
+    #[n(4)]
     pub prefers_compression: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct ChunkReply {
     /// The chunks that a relay has loaded since its last reply, or that a donor offers.
+    #[n(0)]
     pub announced_indexes: Vec<u32>,
+    #[n(1)]
     pub chunk: Result<Option<ChunkHeader>, Refusal>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Encode, Decode)]
+#[cbor(flat)]
 pub enum ChunkHeader {
     /// A chunk, or a part of a key range.
+    #[n(0)]
     Part {
+        #[n(0)]
         bounds: PartBounds,
+        #[n(1)]
         payload: Payload,
         /// Present if the payload is compressed.
+        #[n(2)]
         uncompressed_bytes: Option<usize>,
     },
     /// The next document of a key range alone. See `large_document.rs`.
-    LargeDocument(LargeDocument),
+    #[n(1)]
+    LargeDocument(#[n(0)] LargeDocument),
 }
 
 /// Describes raw bytes that follow a message.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Encode, Decode)]
 pub struct Payload {
+    #[n(0)]
     pub byte_count: u64,
     /// CRC-32C of the bytes.
+    #[n(1)]
     pub checksum: u32,
 }
 
@@ -197,7 +250,7 @@ pub fn keep_membership(mut connection: PeerConnection) -> AbortOnDropHandle<()> 
 }
 
 /// Receives a reply that heartbeats may precede.
-pub async fn receive_after_heartbeats<Reply: DeserializeOwned>(
+pub async fn receive_after_heartbeats<Reply: for<'body> Decode<'body, ()>>(
     connection: &mut PeerConnection,
 ) -> Result<Reply, TransferError> {
     loop {

@@ -9,8 +9,7 @@
 
 use crate::{Framed, TransportError};
 use bytes::{BufMut, Bytes};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::io;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -22,10 +21,13 @@ pub trait HasAttachments {
     fn list_attachments(&mut self) -> impl Iterator<Item = &mut Bytes> + Send;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct Descriptor {
+    #[n(0)]
     attachment_index: usize,
+    #[n(1)]
     byte_count: u32,
+    #[n(2)]
     checksum: u32,
 }
 
@@ -33,7 +35,7 @@ impl<Stream: AsyncWrite + Unpin> Framed<Stream> {
     /// If the future is dropped early, drop the connection too.
     pub async fn send_with_attachments(
         &mut self,
-        mut message: impl HasAttachments + Serialize,
+        mut message: impl HasAttachments + Encode<()>,
     ) -> Result<(), TransportError> {
         let (mut descriptors, mut attachments) = (Vec::new(), Vec::new());
         for (attachment_index, attachment) in message.list_attachments().enumerate() {
@@ -56,7 +58,9 @@ impl<Stream: AsyncWrite + Unpin> Framed<Stream> {
 
 impl<Stream: AsyncRead + Unpin> Framed<Stream> {
     /// If the future is dropped early, drop the connection too.
-    pub async fn receive_with_attachments<Message: HasAttachments + DeserializeOwned>(
+    pub async fn receive_with_attachments<
+        Message: HasAttachments + for<'body> Decode<'body, ()>,
+    >(
         &mut self,
     ) -> Result<Message, TransportError> {
         let (mut message, descriptors): (Message, Vec<Descriptor>) = self.receive().await?;
@@ -64,7 +68,12 @@ impl<Stream: AsyncRead + Unpin> Framed<Stream> {
         for descriptor in descriptors {
             let (_, attachment) = attachments
                 .find(|(index, _)| *index == descriptor.attachment_index)
-                .ok_or(postcard::Error::DeserializeBadEncoding)?;
+                .ok_or_else(|| {
+                    TransportError::Malformed(format!(
+                        "it has no attachment {}",
+                        descriptor.attachment_index
+                    ))
+                })?;
             let byte_count = descriptor.byte_count as usize;
             let mut buffer = Vec::with_capacity(byte_count).limit(byte_count);
             while buffer.has_remaining_mut() {
@@ -88,24 +97,27 @@ impl<Stream: AsyncRead + Unpin> Framed<Stream> {
 mod tests {
     use super::*;
 
-    impl HasAttachments for Vec<Bytes> {
+    #[derive(Clone, Debug, PartialEq, Encode, Decode)]
+    struct Entry(#[cbor(n(0), with = "vecgraft_model::cbor")] Bytes);
+
+    impl HasAttachments for Vec<Entry> {
         fn list_attachments(&mut self) -> impl Iterator<Item = &mut Bytes> + Send {
-            self.iter_mut()
+            self.iter_mut().map(|entry| &mut entry.0)
         }
     }
 
     #[tokio::test]
     async fn restore_attachments_and_reject_a_damaged_or_truncated_one() {
         let lengths = [3, MIN_DETACHED_BYTES, 0, 2 * MIN_DETACHED_BYTES];
-        let message: Vec<Bytes> = (lengths.into_iter().zip(1..))
-            .map(|(length, byte)| vec![byte; length].into())
+        let message: Vec<Entry> = (lengths.into_iter().zip(1..))
+            .map(|(length, byte)| Entry(vec![byte; length].into()))
             .collect();
         let mut bytes = Vec::new();
         let mut writer = Framed::new(&mut bytes);
         writer.send_with_attachments(message.clone()).await.unwrap();
         let receive_message = async |bytes: &[u8]| {
             let mut reader = Framed::new(bytes);
-            reader.receive_with_attachments::<Vec<Bytes>>().await
+            reader.receive_with_attachments::<Vec<Entry>>().await
         };
         assert_eq!(receive_message(&bytes).await.unwrap(), message);
         assert!(receive_message(&bytes[..bytes.len() - 1]).await.is_err());

@@ -1,16 +1,17 @@
 //! Messages on a byte stream.
 //!
 //! ```text
-//! frame = body_length: u32le | crc32c(body): u32le | body (postcard)
+//! frame = body_length: u32le | crc32c(body): u32le | body
 //! ```
 
-use crate::{ReadProgress, SocketControl, TransportError};
+use crate::{
+    DecodeMessage, EncodeMessage, OutdatedPeer, ReadProgress, SocketControl, TransportError,
+};
 use bytes::{Buf, BytesMut};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use socket2::SockRef;
 use std::io;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
@@ -18,6 +19,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
+use vecgraft_model::ClusterVersion;
 
 /// The body's length and CRC-32C, each a `u32`.
 const HEADER_BYTES: usize = 8;
@@ -38,6 +40,9 @@ pub struct Framed<Stream> {
     output: Vec<u8>,
     pub(crate) progress: ReadProgress,
     pub(crate) round_trip: Duration,
+    pub(crate) version: ClusterVersion,
+    /// Keeps the peer in [`crate::Transport::list_outdated_peers`].
+    pub(crate) outdated_peer: Option<Arc<OutdatedPeer>>,
 }
 
 impl<Stream> Framed<Stream> {
@@ -48,7 +53,14 @@ impl<Stream> Framed<Stream> {
             output: Vec::new(),
             progress: ReadProgress::default(),
             round_trip: Duration::ZERO,
+            version: ClusterVersion::OLDEST,
+            outdated_peer: None,
         }
+    }
+
+    /// Returns the latest version that both sides support. No message may need a later one.
+    pub fn get_version(&self) -> ClusterVersion {
+        self.version
     }
 
     /// Frees the buffers of a large message. Call it between messages on a connection that lasts.
@@ -76,9 +88,10 @@ impl PeerConnection {
 
     pub fn split(self) -> (PeerReader, PeerWriter) {
         let (read_half, write_half) = tokio::io::split(self.stream);
-        let mut reader = Framed::new(read_half);
-        reader.input = self.input;
-        (reader, Framed::new(write_half))
+        let (mut reader, mut writer) = (Framed::new(read_half), Framed::new(write_half));
+        (reader.input, reader.outdated_peer) = (self.input, self.outdated_peer);
+        (reader.version, writer.version) = (self.version, self.version);
+        (reader, writer)
     }
 
     pub fn get_control(&self) -> SocketControl<'_> {
@@ -96,7 +109,7 @@ impl PeerConnection {
 
 impl<Stream: AsyncWrite + Unpin> Framed<Stream> {
     /// Writes and flushes one message. If the future is dropped early, drop the connection too.
-    pub async fn send(&mut self, message: &impl Serialize) -> Result<(), TransportError> {
+    pub async fn send(&mut self, message: &impl EncodeMessage) -> Result<(), TransportError> {
         self.encode_frame(message)?;
         self.stream.write_all(&self.output).await?;
         Ok(self.stream.flush().await?)
@@ -105,7 +118,7 @@ impl<Stream: AsyncWrite + Unpin> Framed<Stream> {
     /// Like [`Self::send`], but fails once the peer has accepted no byte for `idle_timeout`.
     pub async fn send_unless_idle(
         &mut self,
-        message: &impl Serialize,
+        message: &impl EncodeMessage,
         idle_timeout: Duration,
     ) -> Result<(), TransportError> {
         self.encode_frame(message)?;
@@ -121,10 +134,10 @@ impl<Stream: AsyncWrite + Unpin> Framed<Stream> {
         Ok((timeout(idle_timeout, self.stream.flush()).await).map_err(create_error)??)
     }
 
-    fn encode_frame(&mut self, message: &impl Serialize) -> Result<(), TransportError> {
+    fn encode_frame(&mut self, message: &impl EncodeMessage) -> Result<(), TransportError> {
         self.output.clear();
         self.output.resize(HEADER_BYTES, 0);
-        postcard::to_io(message, &mut self.output)?;
+        message.encode_message(&mut self.output)?;
         let (header, body) = self.output.split_at_mut(HEADER_BYTES);
         check_message_size(body.len())?;
         header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
@@ -135,7 +148,7 @@ impl<Stream: AsyncWrite + Unpin> Framed<Stream> {
 
 impl<Stream: AsyncRead + Unpin> Framed<Stream> {
     /// Reads one message. Dropping the future early loses no bytes.
-    pub async fn receive<Message: DeserializeOwned>(&mut self) -> Result<Message, TransportError> {
+    pub async fn receive<Message: DecodeMessage>(&mut self) -> Result<Message, TransportError> {
         self.fill_input(HEADER_BYTES).await?;
         let mut header = &self.input[..];
         let (body_bytes, expected) = (header.get_u32_le() as usize, header.get_u32_le());
@@ -147,12 +160,12 @@ impl<Stream: AsyncRead + Unpin> Framed<Stream> {
         if actual != expected {
             return Err(TransportError::ChecksumMismatch { expected, actual });
         }
-        Ok(postcard::from_bytes(body)?)
+        Message::decode_message(body)
     }
 
     /// Like [`Self::receive`], but fails once no byte has arrived for `idle_timeout`. A large
     /// message on a slow link can take longer than that.
-    pub async fn receive_unless_idle<Message: DeserializeOwned>(
+    pub async fn receive_unless_idle<Message: DecodeMessage>(
         &mut self,
         idle_timeout: Duration,
     ) -> Result<Message, TransportError> {

@@ -1,6 +1,6 @@
 //! Failures of a connection between nodes.
 
-use crate::describe_cluster_name;
+use crate::{VersionRange, describe_cluster_name};
 use std::io;
 use std::path::PathBuf;
 
@@ -18,8 +18,15 @@ pub enum TransportError {
     Idle { timeout_ms: u128 },
     #[error("the peer is not a vecgraft node: its preamble is {preamble:02x?}")]
     InvalidPreamble { preamble: Vec<u8> },
-    #[error("the peer uses wire version {actual}: expected {expected}")]
-    VersionMismatch { expected: u8, actual: u8 },
+    #[error(
+        "the peer is incompatible: it accepts {peer}, and this process {own}; start a later release \
+         {}",
+        if peer.max < own.min { "there" } else { "here" }
+    )]
+    IncompatibleVersion {
+        own: VersionRange,
+        peer: VersionRange,
+    },
     #[error("only one of the two nodes uses TLS: give all nodes the same TLS flags")]
     TlsMismatch,
     #[error("the peer has another password: give all nodes the same --password-file")]
@@ -46,7 +53,7 @@ pub enum TransportError {
     #[error("a message has checksum {actual:#010x}: expected {expected:#010x}")]
     ChecksumMismatch { expected: u32, actual: u32 },
     #[error("a message is malformed: {0}")]
-    Malformed(#[from] postcard::Error),
+    Malformed(String),
     #[error(
         "{0}: a node's certificate must chain to --tls-ca-file, name its advertised host in \
          subjectAltName, and have basicConstraints CA:FALSE"

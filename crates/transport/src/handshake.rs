@@ -1,37 +1,42 @@
 //! Opens connections between nodes.
 //!
 //! ```text
-//! both, dialer first:  0x00 'V' 'G' | wire_version: u8 | service: u8 | uses_tls: u8
+//! both, dialer first:  0x00 'V' 'G' | max_version: u8 | service: u8
+//!                      | (max_version - min_version) << 1 | uses_tls: u8
 //! TLS handshake, if used
 //! both:                nonce: [u8; 16]
-//! dialer:              HMAC-SHA256(secret, side | dialer nonce | acceptor nonce) for each of two secrets
+//! dialer:              HMAC-SHA256(secret, side | both nonces | both preambles) for each of two secrets
 //! acceptor:            the same for a secret that both have
-//! acceptor:            message with its cluster name and its advertised address
-//! dialer:              message with its cluster name
+//! both:                Hello
 //! ```
 //!
-//! The preamble is plain text, so a socket can move to its service's threads before TLS starts.
-//! The acceptor sends its proof only after it has verified the dialer's.
+//! The preamble is plain text, so a socket can move to its service's threads before TLS starts. The
+//! proofs cover it, so nobody on the path can lower the version. The acceptor sends its proof only
+//! after it has verified the dialer's.
+//!
+//! Invariant: the six bytes of the preamble keep their meaning in every release.
 
 use crate::cluster_name::check_cluster_name;
 use crate::connection::Socket;
 use crate::handshake_limit::{HandshakeLimit, HandshakePermit};
 use crate::secrets::Proof;
 use crate::tls::describe_handshake_error;
+use crate::versions::{OutdatedPeer, PeerVersions, VersionRange};
 use crate::{Framed, PeerConnection, PeerSecrets, TlsConfig, TransportError};
+use minicbor::{Decode, Encode};
 use ring::rand::{SecureRandom, SystemRandom};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
+use vecgraft_model::ClusterVersion;
 
 /// First byte of a connection from another node. No RESP or TLS client starts with it.
 pub const PEER_MARKER: u8 = 0;
-/// Covers this handshake and the messages of every service.
-const WIRE_VERSION: u8 = 4;
 /// For each round trip of a handshake. A retransmitted SYN takes 1 s.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Accepted connections that are not authenticated yet. Each can hold a thread and five file
@@ -64,26 +69,65 @@ const SERVICES: [Service; 6] = [
 
 #[derive(Clone, Copy, Debug)]
 struct Preamble {
-    wire_version: u8,
+    versions: VersionRange,
     service: Service,
     uses_tls: bool,
 }
 
 impl Preamble {
+    fn encode_preamble(self) -> [u8; 6] {
+        let VersionRange { min, max } = self.versions;
+        let last_byte = (max.0 - min.0) << 1 | u8::from(self.uses_tls);
+        [
+            PEER_MARKER,
+            b'V',
+            b'G',
+            max.0,
+            self.service as u8,
+            last_byte,
+        ]
+    }
+
+    fn decode_preamble(bytes: [u8; 6]) -> Option<Self> {
+        let [PEER_MARKER, b'V', b'G', max_version, service, last_byte] = bytes else {
+            return None;
+        };
+        Some(Self {
+            versions: VersionRange {
+                min: ClusterVersion(max_version.checked_sub(last_byte >> 1)?),
+                max: ClusterVersion(max_version),
+            },
+            service: SERVICES.into_iter().find(|&known| known as u8 == service)?,
+            uses_tls: last_byte & 1 != 0,
+        })
+    }
+
     async fn read_from(socket: &mut TcpStream) -> Result<Self, TransportError> {
         let mut bytes = [0; 6];
         socket.read_exact(&mut bytes).await?;
-        match (bytes, SERVICES.into_iter().find(|&s| s as u8 == bytes[4])) {
-            ([PEER_MARKER, b'V', b'G', wire_version, _, uses_tls], Some(service)) => Ok(Self {
-                wire_version,
-                service,
-                uses_tls: uses_tls != 0,
-            }),
-            _ => Err(TransportError::InvalidPreamble {
-                preamble: bytes.to_vec(),
-            }),
+        Self::decode_preamble(bytes).ok_or_else(|| TransportError::InvalidPreamble {
+            preamble: bytes.to_vec(),
+        })
+    }
+
+    /// Returns the version of a connection whose other side has sent `peer`.
+    fn negotiate_version(self, peer: Self) -> Result<ClusterVersion, TransportError> {
+        let version = self.versions.negotiate_version(peer.versions)?;
+        match self.uses_tls == peer.uses_tls {
+            true => Ok(version),
+            false => Err(TransportError::TlsMismatch),
         }
     }
+}
+
+/// The first message of each side.
+#[derive(Encode, Decode)]
+struct Hello {
+    #[n(0)]
+    cluster_name: Option<String>,
+    /// `None` on a router.
+    #[n(1)]
+    advertised_address: Option<String>,
 }
 
 /// An accepted socket that is not authenticated yet and belongs to no runtime.
@@ -107,6 +151,7 @@ pub struct Transport {
     cluster_name: Option<String>,
     advertised_address: Option<String>,
     handshake_limit: HandshakeLimit,
+    versions: PeerVersions,
 }
 
 impl Transport {
@@ -121,7 +166,18 @@ impl Transport {
             cluster_name: None,
             advertised_address: None,
             handshake_limit: HandshakeLimit::new(MAX_HANDSHAKE_COUNT),
+            versions: PeerVersions::new(ClusterVersion::get_latest()),
         }
+    }
+
+    /// Makes later handshakes fail unless the peer supports `version`, which this process must support.
+    pub fn require_version(&self, version: ClusterVersion) {
+        self.versions.raise_min_version(version);
+    }
+
+    /// Returns an entry for each open, accepted connection whose dialer lacks this process's latest version.
+    pub fn list_outdated_peers(&self) -> Vec<Arc<OutdatedPeer>> {
+        self.versions.list_outdated_peers()
     }
 
     /// Makes each connection fail on both sides unless the peer has the same `cluster_name`.
@@ -174,11 +230,12 @@ impl Transport {
     ) -> Result<(PeerConnection, Option<String>), TransportError> {
         let mut socket = limit_handshake(async { Ok(TcpStream::connect(address).await?) }).await?;
         let preamble_time = Instant::now();
-        limit_handshake(async {
-            self.start_connection(&mut socket, service).await?;
-            self.check_preamble(Preamble::read_from(&mut socket).await?)
+        let preambles = limit_handshake(async {
+            let own_preamble = self.start_connection(&mut socket, service).await?;
+            Ok([own_preamble, Preamble::read_from(&mut socket).await?])
         })
         .await?;
+        let version = preambles[0].negotiate_version(preambles[1])?;
         let preamble_duration = preamble_time.elapsed();
         let socket = match &self.tls {
             None => Either::Left(socket),
@@ -192,12 +249,13 @@ impl Transport {
         };
         self.limit_authentication(async {
             let proof_time = Instant::now();
-            let mut connection = self.exchange_proofs(socket, true).await?;
+            let mut connection = self.exchange_proofs(socket, preambles, true).await?;
+            connection.version = version;
             connection.round_trip = preamble_duration.min(proof_time.elapsed());
-            connection.send(&self.cluster_name).await?;
-            let (peer_name, advertised_address): (Option<String>, _) = connection.receive().await?;
-            check_cluster_name(self.get_cluster_name(), peer_name.as_deref())?;
-            Ok((connection, advertised_address))
+            connection.send(&self.create_hello()).await?;
+            let hello: Hello = connection.receive().await?;
+            check_cluster_name(self.get_cluster_name(), hello.cluster_name.as_deref())?;
+            Ok((connection, hello.advertised_address))
         })
         .await
     }
@@ -223,31 +281,43 @@ impl Transport {
 
     /// Completes the handshake. The connection belongs to the calling runtime.
     pub async fn accept(&self, peer: IncomingPeer) -> Result<PeerConnection, TransportError> {
+        let peer_host = peer.socket.peer_addr()?.ip();
         let start_encryption = async {
             let mut socket = TcpStream::from_std(peer.socket)?;
-            self.start_connection(&mut socket, peer.preamble.service)
-                .await?;
-            self.check_preamble(peer.preamble)?;
-            Ok(match &self.tls {
+            let own_preamble = (self.start_connection(&mut socket, peer.preamble.service)).await?;
+            let version = own_preamble.negotiate_version(peer.preamble)?;
+            let socket = match &self.tls {
                 None => Either::Left(socket),
                 Some(tls) => {
                     Either::Right(Box::new(tls.get_acceptor().accept(socket).await?.into()))
                 }
-            })
+            };
+            Ok((socket, own_preamble, version))
         };
-        let authenticate = async |socket| {
-            let mut connection = self.exchange_proofs(socket, false).await?;
-            (connection.send(&(&self.cluster_name, &self.advertised_address))).await?;
+        let authenticate = async |(socket, own_preamble, version)| {
+            let preambles = [peer.preamble, own_preamble];
+            let mut connection = self.exchange_proofs(socket, preambles, false).await?;
+            connection.version = version;
+            connection.send(&self.create_hello()).await?;
             Ok(connection)
         };
         let handshake = async {
-            let socket = self.limit_authentication(start_encryption).await?;
-            limit_handshake(authenticate(socket)).await
+            let encrypted = self.limit_authentication(start_encryption).await?;
+            limit_handshake(authenticate(encrypted)).await
         };
         let mut connection = peer.permit.run_unless_evicted(handshake).await?;
         drop(peer.permit);
-        let peer_name: Option<String> = limit_handshake(connection.receive()).await?;
-        check_cluster_name(self.get_cluster_name(), peer_name.as_deref())?;
+        let hello: Hello = limit_handshake(connection.receive()).await?;
+        check_cluster_name(self.get_cluster_name(), hello.cluster_name.as_deref())?;
+        if connection.version < self.versions.get_range().max {
+            connection.outdated_peer = Some(
+                self.versions.register_peer(OutdatedPeer {
+                    name: (hello.advertised_address)
+                        .unwrap_or_else(|| format!("a router on {peer_host}")),
+                    max_version: connection.version,
+                }),
+            );
+        }
         Ok(connection)
     }
 
@@ -259,40 +329,38 @@ impl Transport {
         limit_round_trips(1 + u32::from(self.tls.is_some()), step).await
     }
 
-    async fn start_connection(&self, socket: &mut TcpStream, service: Service) -> io::Result<()> {
+    /// Returns the preamble that it has sent.
+    async fn start_connection(
+        &self,
+        socket: &mut TcpStream,
+        service: Service,
+    ) -> io::Result<Preamble> {
         socket.set_nodelay(true)?;
         let keepalive = TcpKeepalive::new()
             .with_time(KEEPALIVE_INTERVAL)
             .with_interval(KEEPALIVE_INTERVAL);
         SockRef::from(&*socket).set_tcp_keepalive(&keepalive)?;
-        let uses_tls = self.tls.is_some().into();
-        let preamble = [
-            PEER_MARKER,
-            b'V',
-            b'G',
-            WIRE_VERSION,
-            service as u8,
-            uses_tls,
-        ];
-        socket.write_all(&preamble).await
+        let preamble = Preamble {
+            versions: self.versions.get_range(),
+            service,
+            uses_tls: self.tls.is_some(),
+        };
+        socket.write_all(&preamble.encode_preamble()).await?;
+        Ok(preamble)
     }
 
-    fn check_preamble(&self, preamble: Preamble) -> Result<(), TransportError> {
-        if preamble.wire_version != WIRE_VERSION {
-            return Err(TransportError::VersionMismatch {
-                expected: WIRE_VERSION,
-                actual: preamble.wire_version,
-            });
+    fn create_hello(&self) -> Hello {
+        Hello {
+            cluster_name: self.cluster_name.clone(),
+            advertised_address: self.advertised_address.clone(),
         }
-        if preamble.uses_tls != self.tls.is_some() {
-            return Err(TransportError::TlsMismatch);
-        }
-        Ok(())
     }
 
+    /// `preambles` are those of the dialer and the acceptor.
     async fn exchange_proofs(
         &self,
         mut socket: Socket,
+        preambles: [Preamble; 2],
         is_dialer: bool,
     ) -> Result<PeerConnection, TransportError> {
         let mut nonces = [[0; NONCE_BYTES]; 2];
@@ -303,7 +371,15 @@ impl Transport {
         write_and_flush(&mut socket, &nonces[own_side]).await?;
         socket.read_exact(&mut nonces[peer_side]).await?;
 
-        let build_challenge = |side: usize| [&[side as u8], nonces.as_flattened()].concat();
+        let preambles = preambles.map(Preamble::encode_preamble);
+        let build_challenge = |side: usize| {
+            [
+                &[side as u8],
+                nonces.as_flattened(),
+                preambles.as_flattened(),
+            ]
+            .concat()
+        };
         let (own_challenge, peer_challenge) =
             (build_challenge(own_side), build_challenge(peer_side));
         let is_valid = if is_dialer {
@@ -385,6 +461,56 @@ mod tests {
         let (dialer, acceptor) = connect_pair([Some(b"secret"), Some(b"secret")]).await;
         dialer.unwrap().send(&7_u64).await.unwrap();
         assert_eq!(acceptor.unwrap().receive::<u64>().await.unwrap(), 7);
+    }
+
+    fn create_versioned_transport((min, max): (u8, u8)) -> Transport {
+        let transport = Transport {
+            versions: PeerVersions::new(ClusterVersion(max)),
+            ..Transport::new(Some(b"secret"), None)
+        };
+        transport.require_version(ClusterVersion(min));
+        transport
+    }
+
+    #[tokio::test]
+    async fn negotiate_the_latest_common_version_or_report_an_incompatibility() {
+        for (first, second, expected) in [
+            ((4, 4), (4, 4), Some(4)),
+            ((4, 4), (4, 6), Some(4)),
+            ((4, 5), (5, 7), Some(5)),
+            ((4, 6), (4, 6), Some(6)),
+            ((4, 4), (5, 5), None),
+            ((4, 5), (6, 9), None),
+        ] {
+            for ranges in [[first, second], [second, first]] {
+                let (dialer, acceptor) =
+                    connect_transports(ranges.map(create_versioned_transport)).await;
+                for result in [dialer, acceptor] {
+                    let version = match result {
+                        Ok(connection) => Some(connection.split().1.get_version().0),
+                        Err(TransportError::IncompatibleVersion { .. }) => None,
+                        Err(error) => panic!("ranges {ranges:?}: {error}"),
+                    };
+                    assert_eq!(version, expected, "ranges {ranges:?}");
+                }
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn refuse_a_connection_whose_preamble_has_changed_in_transit() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let transport = create_versioned_transport((4, 5));
+        let (dialer, acceptor) =
+            tokio::join!(transport.connect(&address, Service::Stream), async {
+                let socket = listener.accept().await.unwrap().0.into_std().unwrap();
+                let mut peer = transport.read_preamble(socket).await.unwrap();
+                peer.preamble.versions.max = ClusterVersion(4);
+                transport.accept(peer).await
+            });
+        assert!(matches!(dialer, Err(TransportError::PasswordMismatch)));
+        assert!(matches!(acceptor, Err(TransportError::PasswordMismatch)));
     }
 
     #[tokio::test]

@@ -1,4 +1,4 @@
-//! Connections between nodes: version check, TLS, mutual password proof and checksummed messages.
+//! Connections between nodes: version negotiation, TLS, mutual password proof and checksummed messages.
 //!
 //! This crate knows nothing of what the messages mean.
 
@@ -8,17 +8,21 @@ mod connection;
 mod error;
 mod handshake;
 mod handshake_limit;
+mod message;
 mod progress;
 mod secrets;
 mod socket_control;
 mod tls;
+mod versions;
 
 pub use attachment::HasAttachments;
 pub use cluster_name::{check_cluster_name, describe_cluster_name, parse_cluster_name};
 pub use connection::{Framed, PeerConnection, PeerReader, PeerWriter};
 pub use error::TransportError;
 pub use handshake::{IncomingPeer, PEER_MARKER, Service, Transport, split_address};
+pub use message::{DecodeMessage, EncodeMessage, Packed};
 pub use progress::ReadProgress;
 pub use secrets::PeerSecrets;
 pub use socket_control::{SocketControl, TcpStatistics};
 pub use tls::TlsConfig;
+pub use versions::{OutdatedPeer, VersionRange};

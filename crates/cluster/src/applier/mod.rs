@@ -145,6 +145,7 @@ impl Applier {
     }
 
     fn report_progress(&self, store: &Store) {
+        (self.context).record_cluster_version(store.get_cluster_version());
         self.context
             .handle_event(Event::Applied(get_progress(store)));
     }
@@ -245,9 +246,8 @@ impl Applier {
             ))
         });
         if let Some((log_index, reason)) = unsupported {
-            let _ = self.context.local.fatal_error.set(format!(
-                "cannot apply log entry {log_index}: {reason}; the data is intact, so start a later release on it"
-            ));
+            let message = format!("cannot apply log entry {log_index}: {reason}");
+            let _ = self.context.local.fatal_error.set(message);
             entries.retain(|entry| entry.index < log_index);
             std::thread::sleep(IDLE_INTERVAL);
         }

@@ -2,7 +2,7 @@
 
 use crate::link::{IDLE_TIMEOUT, open_link};
 use crate::{LinkError, LinkKind, NodeIdentity, Target};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,18 +15,26 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct NodeReport {
+    #[n(0)]
     pub instance_id: u64,
+    #[n(1)]
     pub status: NodeStatus,
     /// Empty on a node without data.
+    #[cbor(n(2), with = "vecgraft_model::cbor")]
     pub lineage: Arc<Lineage>,
     /// The position that belongs to `lineage`.
+    #[n(3)]
     pub position: Position,
     /// False while it shuts down, or lags by more than an explicit `--ready-max-lag-ms`.
+    #[n(4)]
     pub accepts_reads: bool,
+    #[n(5)]
     pub thread_count: u32,
+    #[n(6)]
     pub utilization: f32,
+    #[n(7)]
     pub queue_delay: Duration,
 }
 
@@ -58,16 +66,20 @@ impl NodeReport {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct ReportRequest {
+    #[n(0)]
     needs_nodes: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 struct ReportReply {
+    #[n(0)]
     report: NodeReport,
     /// `report.lineage` is left empty, because it equals that of the preceding reply.
+    #[n(1)]
     repeats_lineage: bool,
+    #[n(2)]
     nodes: Vec<NodeStatus>,
 }
 

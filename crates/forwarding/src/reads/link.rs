@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 use vecgraft_model::Position;
-use vecgraft_transport::{PeerReader, PeerWriter, ReadProgress, Transport, TransportError};
+use vecgraft_transport::{Packed, PeerReader, PeerWriter, ReadProgress, Transport, TransportError};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
@@ -226,7 +226,7 @@ impl SharedState {
             self.message_added.notified().await;
             std::mem::swap(&mut messages, &mut self.state.lock().outbox);
             if !messages.is_empty() {
-                writer.send(&messages).await?;
+                writer.send(&Packed(&messages)).await?;
                 writer.shrink_buffers();
                 messages.clear();
             }
@@ -235,7 +235,7 @@ impl SharedState {
 
     async fn receive_replies(&self, mut reader: PeerReader) -> Result<Infallible, TransportError> {
         loop {
-            let replies: Vec<(BatchId, BatchReply)> = reader.receive().await?;
+            let Packed::<Vec<(BatchId, BatchReply)>>(replies) = reader.receive().await?;
             reader.shrink_buffers();
             let (state, now) = (&mut *self.state.lock(), Instant::now());
             let silence = state.silence.as_mut().expect("the link is connected");

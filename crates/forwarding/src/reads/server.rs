@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
-use vecgraft_transport::{PeerConnection, TransportError};
+use vecgraft_transport::{Packed, PeerConnection, TransportError};
 
 use crate::link::CLOSE_TIMEOUT;
 
@@ -54,7 +54,7 @@ pub async fn serve_reads(
     let became_active = Notify::new();
     let receive_messages = async {
         loop {
-            for message in reader.receive::<Vec<ReadMessage>>().await? {
+            for message in reader.receive::<Packed<Vec<ReadMessage>>>().await?.0 {
                 match message {
                     ReadMessage::Execute(batch_id, batch) => {
                         let outbox = outbox.clone();
@@ -79,7 +79,9 @@ pub async fn serve_reads(
             for (batch_id, _) in &frame.0 {
                 tasks.lock().remove(batch_id);
             }
-            writer.send_unless_idle(&frame.0, CLOSE_TIMEOUT).await?;
+            writer
+                .send_unless_idle(&Packed(&frame.0), CLOSE_TIMEOUT)
+                .await?;
             writer.shrink_buffers();
             frame.0.clear();
             frame.1.clear();

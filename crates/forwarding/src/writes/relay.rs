@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use vecgraft_model::CommandError;
-use vecgraft_transport::{PeerConnection, Transport, TransportError};
+use vecgraft_transport::{Packed, PeerConnection, Transport, TransportError};
 
 /// Between checks of the timeouts, and between links.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -134,7 +134,7 @@ impl<Client: WriteClient> WriteRelay<Client> {
         self.is_connected.store(true, Relaxed);
         let receive_replies = async {
             loop {
-                let reply = match reader.receive_unless_idle(IDLE_TIMEOUT).await {
+                let Packed(reply) = match reader.receive_unless_idle(IDLE_TIMEOUT).await {
                     Err(TransportError::Idle { .. }) => {
                         let allowance =
                             compute_size_allowance(self.queue.lock().find_max_sent_bytes());
@@ -166,7 +166,7 @@ impl<Client: WriteClient> WriteRelay<Client> {
                 match round {
                     Some(round) => {
                         self.capacity_freed.notify_waiters();
-                        writer.send(&round).await?;
+                        writer.send(&Packed(&round)).await?;
                         writer.shrink_buffers();
                     }
                     None => self.queue_changed.notified().await,

@@ -14,7 +14,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
-use vecgraft_transport::{PeerConnection, PeerWriter};
+use vecgraft_transport::{Packed, PeerConnection, PeerWriter};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A frame takes further outcomes up to this size.
@@ -67,7 +67,7 @@ impl WriteServer {
         let receive_rounds = async {
             let mut prepared = PreparedWrites::new(Instant::now());
             loop {
-                let round: Round = match prepared.count_writes() {
+                let Packed::<Round>(round) = match prepared.count_writes() {
                     0 => reader.receive().await?,
                     _ => reader.receive_unless_idle(CLOSE_TIMEOUT).await?,
                 };
@@ -149,7 +149,9 @@ async fn send_replies<Host: WriteHost>(
             }
             _ = heartbeats.tick() => WriteReply::Outcomes(Vec::new()),
         };
-        writer.send_unless_idle(&reply, CLOSE_TIMEOUT).await?;
+        writer
+            .send_unless_idle(&Packed(&reply), CLOSE_TIMEOUT)
+            .await?;
         writer.shrink_buffers();
         finished_writes.clear();
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::net::TcpListener;
-use vecgraft_transport::{PeerConnection, Transport};
+use vecgraft_transport::{Packed, PeerConnection, Transport};
 
 const IDENTITY: NodeIdentity = NodeIdentity {
     cluster_id: 1,
@@ -108,9 +108,9 @@ async fn confirm_write(link: &mut PeerConnection, validity: Duration) -> Result<
 }
 
 async fn run_round(link: &mut PeerConnection, round: Round) -> Result<usize, LinkError> {
-    link.send(&round).await?;
+    link.send(&Packed(&round)).await?;
     loop {
-        if let WriteReply::EndOfRound { decided_count } = link.receive().await? {
+        if let Packed(WriteReply::EndOfRound { decided_count }) = link.receive().await? {
             return Ok(decided_count);
         }
     }

@@ -1,10 +1,10 @@
 //! The origin's list of the nodes that have joined a swarm, from which it introduces each joiner.
 
 use super::admission::RetrySchedule;
+use minicbor::{Decode, Encode};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
-use serde::{Deserialize, Serialize};
 use std::time::{Duration, Instant};
 use vecgraft_model::NodeAddress;
 
@@ -15,16 +15,20 @@ const MAX_MEMBER_COUNT: usize = 4096;
 /// The members to which one node sends the graph headers.
 const HEADER_FAN_OUT: usize = 3;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
 pub struct Introduction {
     /// Random other members.
+    #[n(0)]
     pub members: Vec<NodeAddress>,
     /// The members to ask for the graph headers, in this order and before the origin. They are the
     /// joiner's ancestors in a tree whose root is the origin.
+    #[n(1)]
     pub header_sources: Vec<NodeAddress>,
     /// A *tracked* member keeps its join connection, and may fetch from the origin at once.
+    #[n(2)]
     pub is_tracked: bool,
     /// The time before the joiner first asks the origin for chunks.
+    #[n(3)]
     pub origin_delay: Duration,
 }
 

@@ -11,7 +11,7 @@ pub mod sources;
 #[cfg(test)]
 mod tests;
 
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 /// A complete member relays until its receivers are complete too, but for at most the time of its
 /// fetch divided by this. It sends nothing while it redoes the log, so without that no member would
@@ -22,9 +22,12 @@ pub type SwarmId = u64;
 /// Identifies a node among the sources of one member.
 pub type SourceIndex = usize;
 
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Encode, Decode)]
+#[cbor(flat)]
 pub enum SourceRole {
+    #[n(0)]
     Donor,
+    #[n(1)]
     Relay,
 }
 
