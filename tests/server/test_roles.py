@@ -66,7 +66,7 @@ EXPECTATIONS = {
     }
     | dict.fromkeys(["FLUSHALL", "FLUSHDB", "DEBUG DIGEST", "CLIENT LIST"], "")
     | dict.fromkeys(["SLOWLOG GET", "SLOWLOG LEN", "SLOWLOG RESET"], "")
-    | dict.fromkeys(["INIT", "FAILOVER", "SAVE", "BGSAVE"], "")
+    | dict.fromkeys(["INIT", "UPGRADE FINALIZE", "FAILOVER", "SAVE", "BGSAVE"], "")
     | dict.fromkeys(["REPLICAOF", "SLAVEOF"], "NO ONE")
     | dict.fromkeys(["VOTER ADD", "VOTER REMOVE"], "127.0.0.1 OWN_PORT")
     | {"SHUTDOWN": ""},

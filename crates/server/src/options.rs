@@ -33,6 +33,8 @@ pub enum Failpoint {
     Renumber,
     /// The second stage of a sync waits for the file `fetch-vectors` in the data directory.
     SecondStage,
+    /// The process supports one more cluster version, whose files no release can read.
+    NextVersion,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -100,10 +102,6 @@ pub struct ServerOptions {
 
     #[command(flatten)]
     pub process: ProcessOptions,
-
-    /// Faults to inject, for tests
-    #[arg(long, env = "VECGRAFT_FAILPOINTS", value_enum, value_delimiter = ',')]
-    pub failpoints: Vec<Failpoint>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -223,6 +221,10 @@ pub struct ProcessOptions {
     /// Log filter: a level, or directives such as info,vecgraft_cluster=debug
     #[arg(long, env = "VECGRAFT_LOG_LEVEL", default_value = "info,openraft=off")]
     pub log_level: String,
+
+    /// Faults to inject, for tests
+    #[arg(long, env = "VECGRAFT_FAILPOINTS", value_enum, value_delimiter = ',')]
+    pub failpoints: Vec<Failpoint>,
 }
 
 fn parse_address(text: &str) -> Result<String, String> {

@@ -11,6 +11,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_cluster::NodeConfig;
+use vecgraft_model::ClusterVersion;
 use vecgraft_store::VersionRetention;
 use vecgraft_threads::get_core_count;
 use vecgraft_transport::Transport;
@@ -78,6 +79,9 @@ impl Settings {
             "--bind {} is not a loopback address: give --password-file, or --insecure-no-auth",
             options.bind
         );
+        if options.failpoints.contains(&Failpoint::NextVersion) {
+            ClusterVersion::enable_test_version();
+        }
         let thread_count = options
             .threads
             .map_or_else(get_core_count, |count| count as usize);
@@ -153,8 +157,8 @@ impl Settings {
             version_retention: VersionRetention(Duration::from_secs(
                 options.version_retention_seconds.into(),
             )),
-            fails_renumbering: options.failpoints.contains(&Failpoint::Renumber),
-            delays_second_stage: options.failpoints.contains(&Failpoint::SecondStage),
+            fails_renumbering: options.process.failpoints.contains(&Failpoint::Renumber),
+            delays_second_stage: options.process.failpoints.contains(&Failpoint::SecondStage),
             transport: Arc::new(transport),
         })
     }

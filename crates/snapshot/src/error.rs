@@ -8,7 +8,7 @@ use vecgraft_vectors::VectorError;
 #[derive(Debug, thiserror::Error)]
 pub enum SnapshotError {
     #[error("cannot load the snapshot: {0}")]
-    UnsupportedVersion(#[from] LaterFormatError),
+    UnsupportedVersion(LaterFormatError),
     #[error("the snapshot's manifest is malformed: {0}")]
     MalformedManifest(String),
     #[error("chunk {0:?} is not in the manifest")]

@@ -281,7 +281,8 @@ impl Manifest {
         let [format_version @ 1..=u8::MAX, ref body @ ..] = *bytes else {
             return Err(malformed("it has no version".to_owned()));
         };
-        let cluster_version = ClusterVersion::from_format_version(format_version)?;
+        let cluster_version = ClusterVersion::from_format_version(format_version)
+            .map_err(SnapshotError::UnsupportedVersion)?;
         let data = match format_version {
             // Version 1 also lacks the last two fields.
             1 => decode_old_version::<vecgraft_state::version_1::Catalog>(body, &[0, 0]),

@@ -5,6 +5,7 @@ mod demo;
 mod import;
 mod init;
 mod status;
+mod upgrade;
 
 use clap::Parser;
 use mimalloc::sys::mi_option_purge_delay;
@@ -25,6 +26,8 @@ enum Command {
     Router(Box<vecgraft_server::RouterOptions>),
     /// Create a cluster from a running voter and its --voters, once in the cluster's life
     Init(vecgraft_client::ConnectionOptions),
+    /// Raise the cluster version once every node and router has a new release; ends the option of a rollback
+    FinalizeUpgrade(vecgraft_client::ConnectionOptions),
     /// Run a cluster on this machine until Ctrl-C
     Cluster(cluster::ClusterOptions),
     /// Load vectors, then add a replica with another shard count under load
@@ -80,6 +83,7 @@ fn main() -> ExitCode {
             vecgraft_server::run_router(*options)
         }
         Command::Init(options) => init::run_init(&options),
+        Command::FinalizeUpgrade(options) => upgrade::run_finalize_upgrade(&options),
         Command::Cluster(options) => cluster::run_cluster(options),
         Command::Demo(options) => demo::run_demo(options),
         Command::Import(options) => import::run_import(options),

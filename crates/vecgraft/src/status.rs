@@ -63,7 +63,24 @@ fn list_problems(nodes: &[NodeStatus]) -> Vec<String> {
             problems.push(format!("{} lags and fails /ready", node.address));
         }
     }
+    problems.extend(describe_unfinished_upgrade(nodes));
     problems
+}
+
+fn describe_unfinished_upgrade(nodes: &[NodeStatus]) -> Option<String> {
+    let running = || nodes.iter().filter(|node| node.is_reachable());
+    let cluster_version = running().map(|node| node.cluster_version).max()?;
+    let max_version = running().map(|node| node.max_cluster_version).max()?;
+    let outdated: Vec<_> = (running().filter(|node| node.max_cluster_version < max_version))
+        .map(|node| format!("{} ({})", node.address, node.release))
+        .collect();
+    let next_step = match outdated.is_empty() {
+        true => "upgrade the routers too, then run `vecgraft finalize-upgrade`".to_owned(),
+        false => format!("these nodes lack it: {}", outdated.join(", ")),
+    };
+    (cluster_version < max_version).then(|| {
+        format!("the upgrade from cluster version {cluster_version} to {max_version} is not finalized; {next_step}")
+    })
 }
 
 fn format_table(mut nodes: Vec<NodeStatus>) -> String {

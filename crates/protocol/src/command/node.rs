@@ -64,6 +64,8 @@ pub enum NodeCommand {
     },
     /// `INIT`: creates the cluster.
     Initialize,
+    /// `UPGRADE FINALIZE`: raises the cluster version.
+    FinalizeUpgrade,
     Failover {
         target: Option<NodeAddress>,
     },

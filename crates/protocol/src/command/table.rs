@@ -160,6 +160,7 @@ static COMMANDS: &[CommandSpec] = {
         Spec("SLOWLOG RESET",  Operator,  NoData, Node(|_| Ok(NodeCommand::SlowLog(SlowLogCommand::Reset)))),
         Spec("MODULE LIST",    ReadOnly,  NoData, Node(|_| Ok(NodeCommand::ListModules))),
         Spec("INIT",           Operator,  NoData, Node(|_| Ok(NodeCommand::Initialize))),
+        Spec("UPGRADE FINALIZE", Operator, NoData, Node(|_| Ok(NodeCommand::FinalizeUpgrade))),
         Spec("FAILOVER",       Operator,  NoData, Node(node::parse_failover)),
         Spec("REPLICAOF",      Operator,  NoData, Node(|arguments| node::parse_replica_of(arguments, "REPLICAOF"))),
         Spec("SLAVEOF",        Operator,  NoData, Node(|arguments| node::parse_replica_of(arguments, "SLAVEOF"))),

@@ -11,7 +11,7 @@ use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_cluster::Node;
-use vecgraft_model::{NodeRole, NodeStatus, ServingState};
+use vecgraft_model::{ClusterVersion, NodeRole, NodeStatus, ServingState};
 use vecgraft_transport::split_address;
 
 pub type WriteSection<B = Arc<Node>, Status = NodeStatus> = fn(&mut InfoText, &Server<B>, &Status);
@@ -77,6 +77,8 @@ pub fn format_sections<B, Status>(
 
 pub fn write_server_section<B, Status>(text: &mut InfoText, server: &Server<B>, _: &Status) {
     text.write_field("vecgraft_version", env!("CARGO_PKG_VERSION"));
+    text.write_field("min_cluster_version", ClusterVersion::OLDEST);
+    text.write_field("max_cluster_version", ClusterVersion::get_latest());
     text.write_field("redis_version", REDIS_VERSION);
     text.write_field("redis_mode", "standalone");
     text.write_field("arch_bits", usize::BITS);
@@ -192,6 +194,7 @@ fn write_replication_section(text: &mut InfoText, server: &Server, status: &Node
     );
     let cluster_id = server.node.get_cluster_id().map(|id| format!("{id:016x}"));
     text.write_field("cluster_id", cluster_id.unwrap_or_default());
+    text.write_field("cluster_version", status.cluster_version);
     text.write_field("state", status.state.get_name());
     text.write_field("position", status.position);
     if let Some(log_rank) = server.node.format_log_rank() {

@@ -73,6 +73,7 @@ pub async fn execute_node_command(
             )
         }
         NodeCommand::Initialize => node.initialize_cluster().await.map(|()| Reply::OK)?,
+        NodeCommand::FinalizeUpgrade => Reply::Integer(node.finalize_upgrade().await?.0.into()),
         NodeCommand::Failover { target } => {
             // Like `CLIENT KILL`, the demotion spares the connection that causes it.
             client.expects_primary.store(false, Relaxed);
