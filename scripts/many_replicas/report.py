@@ -73,7 +73,7 @@ def summarize_case(case: Case, directory: Path) -> Record:
         "complete_seconds": summarize_durations(joiners, "complete_time"),
         **{
             f"{name}_p50_max": compute_quantiles([r[name] for r in joiners if name in r], 0.5, 1)
-            for name in ("transfer_seconds", "received_copies", "first_stage_mb")
+            for name in ("transfer_seconds", "received_copies", "first_stage_mb", "serving_lag_ms")
         },
         "repeated_sync_count": sum(record["sync_count"] > 1 for record in joiners),
         "election_count": len({s["leadership_count"] for s in samples if s["role"] == "master"})

@@ -94,7 +94,9 @@ class ReplicaMachine(Machine):
                 while "serve_time" not in self.record:
                     await self.try_search(connection)
                     await asyncio.sleep(SAMPLE_INTERVAL)
-                while (await connection.fetch_info())["local_vector_percent"] != "100":
+                while (info := await connection.fetch_info())["local_vector_percent"] != "100":
+                    lag_ms = max(int(info["lag_ms"]), self.record.get("serving_lag_ms", 0))
+                    self.record["serving_lag_ms"] = lag_ms
                     await asyncio.sleep(SLOW_SAMPLE_INTERVAL)
                 self.record["complete_time"] = time.time()
                 return

@@ -4,10 +4,12 @@
 //! creator's niceness and cannot lower it, so the spawner thread creates on behalf of `Background`.
 #![allow(clippy::disallowed_methods)]
 
+mod fatal_signals;
 mod priority;
 #[rustfmt::skip]
 pub mod roles;
 
+pub use fatal_signals::install_fatal_signal_handlers;
 use priority::Priority;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::cell::Cell;

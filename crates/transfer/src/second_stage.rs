@@ -10,6 +10,7 @@ use crate::vector_installer::VectorInstaller;
 use crate::{Fetch, Transfer, TransferError};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use vecgraft_model::LogIndex;
 use vecgraft_store::Store;
@@ -42,6 +43,7 @@ impl Transfer {
             }
             if let Err(error) = result {
                 report_error(Some(error));
+                install_deferred_vectors(&store).await;
             }
             if store.get_local_vector_percent() < 100 {
                 sleep(retry_delay).await;
@@ -50,7 +52,7 @@ impl Transfer {
         }
     }
 
-    /// No slot that is absent has been written since `start_index`.
+    /// No slot that is absent has been written since `start_index`, unless that write is deferred.
     async fn run_pass(
         self: &Arc<Self>,
         store: &Arc<Store>,
@@ -74,6 +76,7 @@ impl Transfer {
                 sleep(CATCH_UP_POLL_INTERVAL).await;
                 continue;
             }
+            install_deferred_vectors(store).await;
             // The donors were then neither behind nor ahead for the slots that are still absent.
             let (absent_bytes, _) = store.count_vector_bytes();
             if installer.has_rejected_vectors() {
@@ -84,4 +87,14 @@ impl Transfer {
         }
         Ok(())
     }
+}
+
+/// Each chunk installs those of its own slots. This covers the chunks that did not arrive, and later writes.
+async fn install_deferred_vectors(store: &Arc<Store>) {
+    let tables = store.state.read().tables.clone();
+    // Only a table in memory defers writes, and it reports no error.
+    let install = move || {
+        (tables.iter()).try_for_each(|table| table.vectors.install_deferred_vectors(0..u32::MAX))
+    };
+    drop(spawn_blocking(install).await);
 }

@@ -19,7 +19,7 @@ thread_local! {
 pub struct VectorInstaller {
     store: Arc<Store>,
     manifest: Manifest,
-    /// No slot that is absent has been written since this entry.
+    /// No slot that is absent has been written since this entry, unless that write is deferred.
     start_index: LogIndex,
     /// Whether each received chunk had vectors, from a donor that had reached `start_index`.
     received_chunks: Mutex<HashMap<ChunkId, bool>>,
@@ -64,6 +64,7 @@ impl VectorInstaller {
             INSTALL_BUFFER.with_borrow_mut(|buffer| {
                 table.install_vectors(SlotIndex(slots.start), vectors, buffer)
             })?;
+            table.install_deferred_vectors(slots)?;
         }
         let is_current =
             role == SourceRole::Donor && !bytes.is_empty() && upper_bound >= self.start_index;

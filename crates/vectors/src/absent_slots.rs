@@ -129,6 +129,10 @@ impl AbsentSlots {
 }
 
 impl LockedWord<'_> {
+    pub fn is_wholly_absent(&self) -> bool {
+        (self.slots).load_word(self.word_index as u32 * SLOTS_PER_WORD) == u64::MAX
+    }
+
     /// `slots` must be non-empty and lie in this word.
     pub fn mark_present(&self, slots: Range<u32>) {
         if self.slots.find_slot(slots.clone()).is_some() {

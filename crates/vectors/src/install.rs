@@ -104,22 +104,14 @@ impl VectorTable {
         }
         let get_vector =
             |slot: u32| &vectors[(slot - first_slot.0) as usize * vector_bytes..][..vector_bytes];
-        let mut matches = Vec::with_capacity(slots.len());
-        let has_fingerprint = |slot| {
-            self.compute_fingerprint(get_vector(slot)) == self.peek_fingerprint(SlotIndex(slot))
-        };
+        let mut fingerprints = Vec::with_capacity(slots.len());
+        let compute_fingerprint = |slot| self.compute_fingerprint(get_vector(slot));
         let _flush_guard = match &self.rows {
             Rows::Memory(_) => None,
             Rows::Disk(rows) => {
                 let bytes = buffer.get_bytes_mut(vectors.len());
                 bytes.copy_from_slice(vectors);
-                let fingerprints = Vec::from_iter(
-                    vectors
-                        .chunks_exact(vector_bytes)
-                        .map(|vector| self.compute_fingerprint(vector)),
-                );
-                let pairs = slots.clone().map(SlotIndex).zip(&fingerprints);
-                matches.extend(pairs.map(|(slot, actual)| *actual == self.peek_fingerprint(slot)));
+                fingerprints.extend(slots.clone().map(compute_fingerprint));
                 // A slot that is written from here on stays in the write buffer, and no other call
                 // writes to the file until these slots are marked as present.
                 let flush_guard = rows.buffer.pause_flushes();
@@ -128,14 +120,21 @@ impl VectorTable {
             }
         };
         for part in split_by_word(slots) {
-            if self.is_resident() {
+            if let Rows::Memory(rows) = &self.rows {
                 // One word at a time, so that the copy below finds the vectors in the CPU cache.
-                matches.extend(part.clone().map(has_fingerprint));
+                fingerprints.extend(part.clone().map(compute_fingerprint));
+                // The applier would wait for a fault that this background thread took under the lock.
+                let is_used = |slot: &SlotIndex| !self.is_slot_released(*slot);
+                let mut used_slots = part.clone().map(SlotIndex).filter(is_used);
+                for slot in [used_slots.next(), used_slots.next_back()].iter().flatten() {
+                    rows.prefault_row(slot.to_index());
+                }
             }
-            // A slot that is still absent has had the same fingerprint since the table was verified.
+            // The fingerprint of an absent slot changes only under this lock.
             let word = self.absent.lock_word(part.start);
             for slot in part.map(SlotIndex) {
-                if !matches[(slot.0 - first_slot.0) as usize] || !self.is_absent(slot) {
+                let fingerprint = fingerprints[(slot.0 - first_slot.0) as usize];
+                if !self.is_absent(slot) || fingerprint != self.peek_fingerprint(slot) {
                     continue;
                 }
                 let vector = get_vector(slot.0);

@@ -2,13 +2,15 @@
 //!
 //! This crate knows nothing of element types, liveness or the log: a vector is a byte string of
 //! fixed length, and a slot keeps its bytes until it is overwritten. A slot that was loaded with
-//! its [`Fingerprint`] alone is *absent*: reading it fails until its vector is written or installed.
+//! its [`Fingerprint`] alone is *absent*: reading it fails until its vector is installed. A write
+//! installs it too, unless it is [deferred](VectorTable::install_deferred_vectors).
 
 mod absent_slots;
 mod buffered_vectors;
 mod checksums;
 mod concurrent_writes;
 mod config;
+mod deferred_writes;
 mod disk_rows;
 mod error;
 mod fingerprint;

@@ -136,6 +136,15 @@ impl MemoryRows {
         unsafe { copy_shared_bytes(vectors.as_ptr(), rows.cast(), vectors.len()) };
     }
 
+    /// Takes the page faults that a write of the row would take, and changes no byte.
+    pub fn prefault_row(&self, index: usize) {
+        let row = self.get_row(index);
+        for byte in [&row[0], &row[row.len() - 1]] {
+            // The compiler would turn `fetch_or(0)` into a load, which maps no writable page.
+            let _ = byte.compare_exchange(0, 0, Relaxed, Relaxed);
+        }
+    }
+
     pub fn write_row(&self, index: usize, vector: &[u8]) {
         assert_eq!(
             vector.len(),

@@ -6,6 +6,7 @@
 
 use crate::absent_slots::AbsentSlots;
 use crate::checksums::Checksums;
+use crate::deferred_writes::DeferredVectors;
 use crate::disk_rows::DiskRows;
 use crate::memory_rows::MemoryRows;
 use crate::released_groups::ReleasedGroups;
@@ -40,6 +41,7 @@ pub struct VectorTable {
     pub(crate) checksums: Checksums,
     pub(crate) released: ReleasedGroups,
     pub(crate) absent: AbsentSlots,
+    pub(crate) deferred: DeferredVectors,
     pub(crate) is_remote: bool,
     /// No slot from this one on has ever been stored.
     pub(crate) stored_slot_limit: AtomicU32,
@@ -72,6 +74,7 @@ impl VectorTable {
             checksums: Checksums::new(table_id, vector_bytes),
             released: ReleasedGroups::new(vector_bytes),
             absent: AbsentSlots::new(),
+            deferred: DeferredVectors::default(),
             is_remote: config.is_remote(),
             stored_slot_limit: AtomicU32::new(NO_SLOT_LIMIT),
             slot_count: AtomicU32::new(0),
@@ -156,12 +159,15 @@ impl VectorTable {
     }
 
     /// Overwrites `slot`, growing the table if needed. Different slots may be written concurrently.
-    /// Panics if `vector` has the wrong length.
+    /// An absent slot can stay so until [`Self::install_deferred_vectors`]. Panics if `vector` has the wrong length.
     pub fn write_vector(&self, slot: SlotIndex, vector: &[u8]) -> Result<(), VectorError> {
         self.reserve_slots(slot.0 + 1);
         if !self.is_storing() {
             self.mark_used(slot);
             self.write_fingerprints(slot.0..slot.0 + 1, self.compute_fingerprint(vector));
+            return Ok(());
+        }
+        if self.try_defer_write(slot, vector) {
             return Ok(());
         }
         if let Rows::Disk(rows) = &self.rows {

@@ -10,6 +10,7 @@ use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_vectors::{AlignedBuffer, StorageConfig, VectorError, VectorTable, WriteBarrier};
 
 const SLOT_COUNT: u32 = 4096;
+const LARGE_VECTOR_BYTES: usize = 12 << 10;
 
 fn create_vector(seed: u32, vector_bytes: usize) -> Vec<u8> {
     let mut vector = vec![0; vector_bytes];
@@ -201,4 +202,67 @@ fn install_a_chunk_during_a_flush_of_other_slots() {
         drop(log_guard);
         result.expect("the chunk waited for the flush").unwrap();
     });
+}
+
+/// Returns a table in memory of 48 MiB, one with its fingerprints, and its vectors.
+fn create_large_tables() -> (VectorTable, VectorTable, Vec<u8>) {
+    let [source, table] =
+        [(); 2].map(|()| VectorTable::new(&StorageConfig::Memory, TableId(1), LARGE_VECTOR_BYTES));
+    for slot in 0..SLOT_COUNT {
+        (source.write_vector(SlotIndex(slot), &create_vector(slot, LARGE_VECTOR_BYTES))).unwrap();
+    }
+    let fingerprints = (0..SLOT_COUNT).map(|slot| source.get_fingerprint(SlotIndex(slot)));
+    table.import_fingerprints(SlotIndex(0), &Vec::from_iter(fingerprints));
+    let vectors = export_vectors(&source);
+    (source, table, vectors)
+}
+
+#[test]
+fn defer_a_bounded_number_of_writes_among_absent_slots() {
+    let (source, table, old_vectors) = create_large_tables();
+    let write_vector = |slot, seed| {
+        let vector = create_vector(SLOT_COUNT + seed, LARGE_VECTOR_BYTES);
+        source.write_vector(SlotIndex(slot), &vector).unwrap();
+        table.write_vector(SlotIndex(slot), &vector).unwrap();
+        table.is_absent(SlotIndex(slot))
+    };
+    (table.install_vector(SlotIndex(0), &old_vectors[..LARGE_VECTOR_BYTES])).unwrap();
+    assert!(!write_vector(1, 0), "its page is resident");
+    assert!(write_vector(100, 1) && write_vector(100, 2));
+    let deferred_count = (1024..2048)
+        .filter(|&slot| write_vector(slot, slot))
+        .count();
+    assert_eq!(deferred_count as u32, SLOT_COUNT / 8 - 2);
+    assert_eq!(table.get_digest(), source.get_digest());
+
+    (table.install_vectors(SlotIndex(0), &old_vectors, &mut AlignedBuffer::default())).unwrap();
+    table.install_deferred_vectors(0..1024).unwrap();
+    assert_eq!(table.count_absent_slots(), deferred_count as u32);
+    table.install_deferred_vectors(0..u32::MAX).unwrap();
+    assert!(export_vectors(&table) == export_vectors(&source));
+}
+
+#[test]
+fn keep_the_newer_vector_when_deferred_writes_race_with_installs() {
+    let (source, table, old_vectors) = create_large_tables();
+    thread::scope(|scope| {
+        let installer = scope.spawn(|| {
+            let buffer = &mut AlignedBuffer::default();
+            let chunks = old_vectors.chunks(64 * LARGE_VECTOR_BYTES);
+            for (chunk, slot) in chunks.zip((0..).step_by(64)) {
+                (table.install_vectors(SlotIndex(slot), chunk, buffer)).unwrap();
+                table.install_deferred_vectors(slot..slot + 64).unwrap();
+            }
+        });
+        let (mut rng, mut seeds) = (SmallRng::seed_from_u64(1), SLOT_COUNT..);
+        while !installer.is_finished() {
+            let slot = SlotIndex(rng.random_range(0..SLOT_COUNT));
+            let vector = create_vector(seeds.next().unwrap(), LARGE_VECTOR_BYTES);
+            table.write_vector(slot, &vector).unwrap();
+            source.write_vector(slot, &vector).unwrap();
+        }
+    });
+    table.install_deferred_vectors(0..u32::MAX).unwrap();
+    assert!(export_vectors(&table) == export_vectors(&source));
+    assert_eq!(table.get_digest(), source.get_digest());
 }

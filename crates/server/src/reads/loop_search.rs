@@ -112,3 +112,37 @@ pub(super) async fn try_search_on_loop(
     SPARE_SCRATCH.with_borrow_mut(|spare| spare.push(scratch));
     pool_class
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rustix::process::{DumpableBehavior, Signal, set_dumpable_behavior};
+    use std::hint::black_box;
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::Command;
+
+    const CHILD_VARIABLE: &str = "VECGRAFT_TEST_OVERFLOWS_STACK";
+
+    fn overflow_stack(depth: u64) -> u64 {
+        match black_box(true) {
+            true => black_box(overflow_stack(depth + 1)) + 1,
+            false => depth,
+        }
+    }
+
+    #[test]
+    fn report_an_overflow_of_the_stack_of_a_search() {
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            vecgraft_threads::install_fatal_signal_handlers().unwrap();
+            set_dumpable_behavior(DumpableBehavior::NotDumpable).unwrap();
+            SuspendableJob::new(JobStack::take_spare().unwrap(), || overflow_stack(0))
+                .finish_early();
+        }
+        let mut child = Command::new(std::env::current_exe().unwrap());
+        child.arg("report_an_overflow_of_the_stack_of_a_search");
+        let output = child.env(CHILD_VARIABLE, "1").output().unwrap();
+        assert_eq!(output.status.signal(), Some(Signal::SEGV.as_raw()));
+        let text = String::from_utf8_lossy(&output.stderr);
+        assert!(text.contains("fatal: SIGSEGV in thread "), "{text}");
+    }
+}
