@@ -71,15 +71,21 @@ fn start_allocator_purges() {
     let _ = vecgraft_threads::roles::ALLOCATOR.spawn(run_purges);
 }
 
+fn prepare_server_process() {
+    // Without the handlers, a fatal signal only leaves no line.
+    let _ = vecgraft_threads::install_fatal_signal_handlers();
+    start_allocator_purges();
+}
+
 fn main() -> ExitCode {
     allow_huge_pages();
     let result = match Command::parse() {
         Command::Server(options) => {
-            start_allocator_purges();
+            prepare_server_process();
             vecgraft_server::run_server(*options)
         }
         Command::Router(options) => {
-            start_allocator_purges();
+            prepare_server_process();
             vecgraft_server::run_router(*options)
         }
         Command::Init(options) => init::run_init(&options),
