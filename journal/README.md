@@ -37,6 +37,7 @@ product as it is.
 - [A rebuild that follows the log](rebuild-under-load.md)
 - [A donor whose memory is damaged](damaged-donors.md)
 - [A swarm of any size](swarm-of-any-size.md)
+- [The applier takes no page fault for an absent vector](deferred-vector-writes.md)
 - [Compressing the first stage](wire-compression.md)
 - [The critical path of a sync with fields](sync-critical-path.md)
 - [Documents that any node can supply](documents-by-key-range.md)
