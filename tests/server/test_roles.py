@@ -38,6 +38,7 @@ EXPECTATIONS = {
     | dict.fromkeys(["HGET", "HMGET", "HEXISTS", "HSTRLEN"], "k n")
     | dict.fromkeys(["HGETALL", "HKEYS", "HVALS", "HLEN", "EXISTS", "WATCH", "TYPE"], "k")
     | dict.fromkeys(["TTL", "PTTL", "KEYS", "ECHO", "CLIENT SETNAME", "CONFIG GET"], "k")
+    | dict.fromkeys(["EXPIRETIME", "PEXPIRETIME"], "k")
     | dict.fromkeys(["SUBSCRIBE", "PSUBSCRIBE", "UNSUBSCRIBE", "PUNSUBSCRIBE"], "channel")
     | dict.fromkeys(["FT._LIST", "DBSIZE", "MULTI", "EXEC", "DISCARD", "UNWATCH", "PING"], "")
     | dict.fromkeys(["ACL WHOAMI", "CLIENT ID", "CLIENT INFO", "CLIENT GETNAME"], "")

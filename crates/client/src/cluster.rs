@@ -132,7 +132,19 @@ impl Cluster {
         crate::wait_until("a primary", DISCOVERY_TIMEOUT, || self.discover_primary())
     }
 
-    fn discover_primary(&mut self) -> Result<usize> {
+    /// Adds `further_addresses`, and from now on refuses every node of another cluster.
+    pub fn require_cluster_id(&mut self, cluster_id: &str, further_addresses: Vec<String>) {
+        for address in further_addresses {
+            if !self.addresses.contains(&address) {
+                self.addresses.push(address);
+            }
+        }
+        let entries = (self.addresses.iter()).map(|address| (address.clone(), cluster_id.into()));
+        self.expected_cluster_ids = entries.collect();
+    }
+
+    /// Like `find_primary`, but a failure adds the primary that a node names, for the next call.
+    pub fn discover_primary(&mut self) -> Result<usize> {
         self.find_primary().inspect_err(|_| {
             let fetch_redirect = |node| {
                 let mut connection = self.connect_with_timeout(node, PROBE_TIMEOUT).ok()?;

@@ -49,6 +49,11 @@ pub enum ReadCommand {
         key: Bytes,
         in_milliseconds: bool,
     },
+    /// `EXPIRETIME` or `PEXPIRETIME`.
+    ExpiryTime {
+        key: Bytes,
+        in_milliseconds: bool,
+    },
     Scan {
         cursor: u64,
         pattern: Option<Bytes>,

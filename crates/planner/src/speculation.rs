@@ -95,6 +95,7 @@ fn names_its_keys(command: &DataCommand) -> bool {
                 | Exists { .. }
                 | Type { .. }
                 | TimeToLive { .. }
+                | ExpiryTime { .. }
         ),
     }
 }

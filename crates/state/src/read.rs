@@ -238,13 +238,14 @@ impl Reader {
             ReadCommand::TimeToLive {
                 key,
                 in_milliseconds,
-            } => Reply::Integer(match source.find_expiry(key)? {
-                None => -2,
-                Some(None) => -1,
-                Some(Some(expiry_unix_ms)) => {
-                    self.compute_time_to_live(expiry_unix_ms, *in_milliseconds)
-                }
-            }),
+            } => {
+                let now_unix_ms = self.now_unix_ms.unwrap_or_else(get_unix_ms);
+                build_expiry_reply(source.find_expiry(key)?, now_unix_ms, *in_milliseconds)
+            }
+            ReadCommand::ExpiryTime {
+                key,
+                in_milliseconds,
+            } => build_expiry_reply(source.find_expiry(key)?, 0, *in_milliseconds),
             ReadCommand::Scan {
                 cursor,
                 pattern,
@@ -352,17 +353,23 @@ impl Reader {
         let indexes = hash.number_fields(names.iter().map(|name| &name[..]));
         collect_array((indexes.iter()).map(|&index| self.copy_value(hash.fields.get(index))))
     }
+}
 
-    /// A key whose time has passed exists, with 0 left, until the primary's delete arrives.
-    fn compute_time_to_live(&self, expiry_unix_ms: u64, in_milliseconds: bool) -> i64 {
-        let now_unix_ms = self.now_unix_ms.unwrap_or_else(get_unix_ms);
-        let remaining_ms = decode_expiry(expiry_unix_ms).1.saturating_sub(now_unix_ms);
-        (if in_milliseconds {
-            remaining_ms
-        } else {
-            remaining_ms.saturating_add(500) / 1000
-        }) as i64
-    }
+/// Returns the time from `origin_unix_ms` to a result of `ReadSource::find_expiry`. A key whose
+/// time has passed exists, with 0 left, until the primary's delete arrives.
+fn build_expiry_reply(
+    expiry: Option<Option<u64>>,
+    origin_unix_ms: u64,
+    in_milliseconds: bool,
+) -> Reply {
+    let Some(Some(expiry_unix_ms)) = expiry else {
+        return Reply::Integer(if expiry.is_some() { -1 } else { -2 });
+    };
+    let duration_ms = decode_expiry(expiry_unix_ms).1.saturating_sub(origin_unix_ms);
+    Reply::Integer(match in_milliseconds {
+        true => duration_ms,
+        false => duration_ms.saturating_add(500) / 1000,
+    } as i64)
 }
 
 fn collect_array(

@@ -75,3 +75,5 @@ pub const REDO_READER: Role = Role("redo-reader", Inherited, Fixed(1));
 pub const VECTOR_WRITER: Role = Role("vector-writer", Inherited, Dynamic);
 /// Takes the page faults of a growing table before its writer does.
 pub const PREFAULT: Role = Role("prefault", Inherited, Dynamic);
+/// Reads the input of `vecgraft import` or `vecgraft export` while the main thread writes.
+pub const BATCH_READER: Role = Role("batch-reader", Inherited, Fixed(1));

@@ -89,6 +89,13 @@ pub(super) fn parse_time_to_live(arguments: &mut Arguments, in_milliseconds: boo
     })
 }
 
+pub(super) fn parse_expiry_time(arguments: &mut Arguments, in_milliseconds: bool) -> ParsedRead {
+    Ok(ReadCommand::ExpiryTime {
+        key: arguments.take_bytes("key")?,
+        in_milliseconds,
+    })
+}
+
 pub(super) fn parse_keys(arguments: &mut Arguments) -> ParsedRead {
     Ok(ReadCommand::Keys {
         pattern: arguments.take_bytes("pattern")?,

@@ -91,6 +91,8 @@ static COMMANDS: &[CommandSpec] = {
         Spec("TYPE",           ReadOnly,  FirstArgument, Read(data::parse_type)),
         Spec("TTL",            ReadOnly,  FirstArgument, Read(|arguments| data::parse_time_to_live(arguments, false))),
         Spec("PTTL",           ReadOnly,  FirstArgument, Read(|arguments| data::parse_time_to_live(arguments, true))),
+        Spec("EXPIRETIME",     ReadOnly,  FirstArgument, Read(|arguments| data::parse_expiry_time(arguments, false))),
+        Spec("PEXPIRETIME",    ReadOnly,  FirstArgument, Read(|arguments| data::parse_expiry_time(arguments, true))),
         Spec("SCAN",           ReadOnly,  Keyspace,      Read(data::parse_scan)),
         Spec("KEYS",           ReadOnly,  Keyspace,      Read(data::parse_keys)),
         Spec("DBSIZE",         ReadOnly,  Keyspace,      Read(|_| Ok(ReadCommand::DatabaseSize))),
