@@ -117,6 +117,7 @@ product as it is.
 - [Late writes: a conflict check without time limits](late-writes.md)
 - [One connection state machine](connection-state-machine.md)
 - [Overload: refuse on a growing backlog, and classify reads by CPU time](overload.md)
+- [Import and export](import-and-export.md)
 - [Forwarding and the router](forwarding.md)
 - [Every KNN search runs on its event loop, in slices](searches-on-event-loops.md)
 

@@ -47,8 +47,12 @@ def test_change_fields_conditionally_and_by_increments(primary: Node) -> None:
         ("EXPIRE k 1000 NX", 1),
         ("PEXPIRE k 5000 GT", 0),
         (f"EXPIREAT k {int(time.time()) + 900} LT", 1),
+        ("PEXPIREAT k 4000000000600", 1),
+        ("PEXPIRETIME k", 4000000000600),
+        ("EXPIRETIME k", 4000000001),
         ("PERSIST k", 1),
         ("TTL k", -1),
+        ("PEXPIRETIME k", -1),
         ("UNLINK k missing", 1),
         ("PTTL k", -2),
     ]:

@@ -1,6 +1,6 @@
 //! The addresses of a cluster, and the discovery of its primary.
 
-use crate::connection::{Connection, Connector, Info};
+use crate::connection::{Connection, Connector, Info, Refusal};
 use anyhow::{Result, bail};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -60,9 +60,24 @@ impl Cluster {
 
     /// Connects to the first node that accepts, or fails with the last node's error.
     pub fn connect_any_node(&self) -> Result<Connection> {
+        self.connect_any_with_timeout(CONTROL_TIMEOUT)
+    }
+
+    /// Fails if no node is reachable, or if the first that accepts refuses this client.
+    pub fn check_access(&self) -> Result<()> {
+        let mut connection = self.connect_any_with_timeout(DISCOVERY_TIMEOUT)?;
+        connection.set_reply_timeout(Some(PROBE_TIMEOUT))?;
+        match connection.fetch_info() {
+            Err(error) if error.is::<Refusal>() => Err(error),
+            // The node may be paused.
+            _ => Ok(()),
+        }
+    }
+
+    fn connect_any_with_timeout(&self, timeout: Duration) -> Result<Connection> {
         let no_connection = Err(anyhow::anyhow!("no address was given"));
         (0..self.addresses.len()).fold(no_connection, |result, node| {
-            result.or_else(|_| self.connect_node(node))
+            result.or_else(|_| self.connect_with_timeout(node, timeout))
         })
     }
 
@@ -128,7 +143,7 @@ impl Cluster {
 
     /// Finds the primary, and adds its address if it is not among `addresses`.
     pub fn wait_for_primary(&mut self) -> Result<usize> {
-        self.connect_any_node()?;
+        self.check_access()?;
         crate::wait_until("a primary", DISCOVERY_TIMEOUT, || self.discover_primary())
     }
 

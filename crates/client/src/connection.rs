@@ -49,6 +49,24 @@ impl Connector {
     }
 }
 
+/// An error reply, as opposed to a failure of the connection.
+#[derive(Debug, thiserror::Error)]
+#[error("{origin}{message}")]
+pub struct Refusal {
+    /// Names the command and the address, or is empty.
+    origin: String,
+    pub message: String,
+}
+
+impl Refusal {
+    pub fn new(message: &str) -> Self {
+        Self {
+            origin: String::new(),
+            message: message.to_owned(),
+        }
+    }
+}
+
 pub struct Connection {
     address: String,
     stream: Stream,
@@ -90,7 +108,7 @@ impl Connection {
         }
     }
 
-    /// Sends one command. An error reply becomes `Err`.
+    /// Sends one command. An error reply becomes a `Refusal`.
     pub fn call_command(&mut self, arguments: &[&str]) -> Result<Reply> {
         self.call_binary_command(&Vec::from_iter(
             arguments.iter().map(|text| text.as_bytes()),
@@ -103,11 +121,10 @@ impl Connection {
         encode_command(&mut request, arguments);
         self.send_bytes(&request)?;
         match self.receive_reply()? {
-            Reply::Error(message) => bail!(
-                "{} on {}: {message}",
-                arguments[0].escape_ascii(),
-                self.address
-            ),
+            Reply::Error(message) => {
+                let origin = format!("{} on {}: ", arguments[0].escape_ascii(), self.address);
+                Err(Refusal { origin, message }.into())
+            }
             reply => Ok(reply),
         }
     }

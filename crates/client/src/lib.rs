@@ -10,7 +10,7 @@ pub mod resp;
 mod stream;
 
 pub use cluster::Cluster;
-pub use connection::{Connection, Connector, Info};
+pub use connection::{Connection, Connector, Info, Refusal};
 pub use options::{AccessOptions, ConnectionOptions};
 pub use stream::Stream;
 

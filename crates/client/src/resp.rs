@@ -34,6 +34,14 @@ impl Reply {
         }
     }
 
+    /// Like `get_bytes`, without a copy or a borrow.
+    pub fn share_bytes(&self) -> Result<Bytes> {
+        match self {
+            Self::String(bytes) => Ok(bytes.clone()),
+            other => bail!("expected a string, got {other:?}"),
+        }
+    }
+
     pub fn get_text(&self) -> Result<&str> {
         Ok(std::str::from_utf8(self.get_bytes()?)?)
     }

@@ -365,7 +365,9 @@ fn build_expiry_reply(
     let Some(Some(expiry_unix_ms)) = expiry else {
         return Reply::Integer(if expiry.is_some() { -1 } else { -2 });
     };
-    let duration_ms = decode_expiry(expiry_unix_ms).1.saturating_sub(origin_unix_ms);
+    let duration_ms = decode_expiry(expiry_unix_ms)
+        .1
+        .saturating_sub(origin_unix_ms);
     Reply::Integer(match in_milliseconds {
         true => duration_ms,
         false => duration_ms.saturating_add(500) / 1000,

@@ -2,7 +2,6 @@
 
 mod cluster;
 mod demo;
-mod import;
 mod init;
 mod status;
 mod upgrade;
@@ -32,8 +31,10 @@ enum Command {
     Cluster(cluster::ClusterOptions),
     /// Load vectors, then add a replica with another shard count under load
     Demo(demo::DemoOptions),
-    /// Write the vectors of a .fbin or .npy file to a cluster
-    Import(import::ImportOptions),
+    /// Write Parquet, JSON Lines, .fbin or .npy files, or the hashes of a Redis, to a cluster
+    Import(Box<vecgraft_import::ImportOptions>),
+    /// Write the documents of a cluster to Parquet or JSON Lines
+    Export(vecgraft_import::ExportOptions),
     /// Show the replication tree and the state of each node
     Status(status::StatusOptions),
     /// Generate load, measure it and check every answer
@@ -92,7 +93,8 @@ fn main() -> ExitCode {
         Command::FinalizeUpgrade(options) => upgrade::run_finalize_upgrade(&options),
         Command::Cluster(options) => cluster::run_cluster(options),
         Command::Demo(options) => demo::run_demo(options),
-        Command::Import(options) => import::run_import(options),
+        Command::Import(options) => vecgraft_import::run_import(*options),
+        Command::Export(options) => vecgraft_import::run_export(options),
         Command::Status(options) => status::run_status(options),
         Command::Bench(command) => vecgraft_bench::run_bench(*command),
     };

@@ -17,10 +17,9 @@ mod workload;
 
 pub use check::Report;
 pub use commands::{BenchCommand, run_bench};
-pub use workload::loader::{LoadOptions, write_rows};
+pub use summary::create_progress_bar;
 
 use std::time::Duration;
-use summary::create_progress_bar;
 use vecgraft_client::wait_until;
 
 /// Parses a positive count such as `5000`, `200k` or `1.5m`.

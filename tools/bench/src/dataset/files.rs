@@ -11,8 +11,8 @@ const BIN_HEADER_BYTES: u64 = 8;
 const NPY_MAGIC: &[u8] = b"\x93NUMPY";
 
 /// Extensions of other element types or layouts. No header tells them from .fbin and .ibin.
-const FOREIGN_EXTENSIONS: [&str; 8] = [
-    "u8bin", "i8bin", "f16bin", "hbin", "ivecs", "fvecs", "bvecs", "hdf5",
+const FOREIGN_EXTENSIONS: [&str; 9] = [
+    "u8bin", "i8bin", "f16bin", "hbin", "ivecs", "fvecs", "bvecs", "hdf5", "npz",
 ];
 /// The number of leading elements that reveal the type of a file with a misleading name.
 const SAMPLE_ELEMENT_COUNT: usize = 4096;
@@ -155,6 +155,17 @@ impl MatrixFile {
         row_count: usize,
         output: &mut Vec<f32>,
     ) -> Result<()> {
+        self.append_converted_rows(first_row, row_count, output, |element| element as f32)
+    }
+
+    /// Like `append_rows`, for any element type.
+    pub fn append_converted_rows<Element>(
+        &self,
+        first_row: u32,
+        row_count: usize,
+        output: &mut Vec<Element>,
+        convert: impl Fn(f64) -> Element,
+    ) -> Result<()> {
         let row_bytes = self.column_count * self.element_bytes;
         let mut bytes = vec![0; row_count * row_bytes];
         let offset = self.data_offset + u64::from(first_row) * row_bytes as u64;
@@ -170,15 +181,21 @@ impl MatrixFile {
                     .as_chunks()
                     .0
                     .iter()
-                    .map(|b| half::f16::from_le_bytes(*b).to_f32()),
+                    .map(|b| convert(half::f16::from_le_bytes(*b).into())),
             ),
-            4 => output.extend(bytes.as_chunks().0.iter().map(|b| f32::from_le_bytes(*b))),
+            4 => output.extend(
+                bytes
+                    .as_chunks()
+                    .0
+                    .iter()
+                    .map(|b| convert(f32::from_le_bytes(*b).into())),
+            ),
             _ => output.extend(
                 bytes
                     .as_chunks()
                     .0
                     .iter()
-                    .map(|b| f64::from_le_bytes(*b) as f32),
+                    .map(|b| convert(f64::from_le_bytes(*b))),
             ),
         }
         Ok(())

@@ -1,0 +1,268 @@
+//! Converts one value to the bytes of a hash field.
+
+use crate::row::{BASE64_MEMBER, Value};
+use crate::schema::{FieldType, Index};
+use anyhow::{Context, Result, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use half::{bf16, f16};
+use std::borrow::Cow;
+use vecgraft_model::{ElementType, VectorFormat, quote_bytes};
+
+/// What the indexes that cover a key demand of one of its fields.
+#[derive(Default)]
+pub struct FieldRules<'a> {
+    /// With the name of an index that has it.
+    vector_format: Option<(VectorFormat, &'a [u8])>,
+    separator: Option<&'a [u8]>,
+    is_numeric: bool,
+    /// An index parses the value, and would refuse an empty one.
+    is_parsed: bool,
+    is_indexed: bool,
+}
+
+impl<'a> FieldRules<'a> {
+    pub fn from_definitions(
+        definitions: impl Iterator<Item = (&'a Index, &'a FieldType)>,
+    ) -> Result<Self> {
+        let mut rules = Self::default();
+        for (index, field_type) in definitions {
+            rules.is_indexed = true;
+            rules.is_parsed |= !matches!(field_type, FieldType::Tag { .. } | FieldType::Text);
+            match field_type {
+                FieldType::Vector { format, .. } => {
+                    // A node sees only the length of a vector, and could read it as another type.
+                    let (first_format, first_name) =
+                        *rules.vector_format.get_or_insert((*format, &index.name));
+                    ensure!(
+                        first_format == *format,
+                        "{}, but {}",
+                        describe_format(first_format, first_name),
+                        describe_format(*format, &index.name)
+                    );
+                }
+                FieldType::Tag { separator } => _ = rules.separator.get_or_insert(separator),
+                FieldType::Numeric => rules.is_numeric = true,
+                FieldType::Geo | FieldType::Text => {}
+            }
+        }
+        Ok(rules)
+    }
+
+    /// Returns `None` if the hash should lack the field. A row with a whole key is a copy of a hash,
+    /// so `is_verbatim` keeps its strings as they are.
+    pub fn encode_value<'value>(
+        &self,
+        value: &'value Value,
+        is_named_as_vector: bool,
+        is_verbatim: bool,
+    ) -> Result<Option<Cow<'value, [u8]>>> {
+        let is_vector = self.vector_format.is_some() || is_named_as_vector;
+        Ok(Some(match value {
+            Value::Missing => return Ok(None),
+            Value::List(elements) if elements.is_empty() => return Ok(None),
+            Value::Bytes(bytes) => self.check_packed_vector(bytes)?.into(),
+            Value::Text(text) if is_verbatim => self.check_packed_vector(text.as_bytes())?.into(),
+            Value::Text(text)
+                if (is_vector || self.is_parsed) && matches!(text.trim(), "" | "[]") =>
+            {
+                return Ok(None);
+            }
+            _ if is_vector => self.encode_vector(&parse_vector(value)?)?.into(),
+            Value::Floats(floats) if !self.is_indexed => self.encode_vector(floats)?.into(),
+            Value::Text(text) if self.is_parsed => text.trim().as_bytes().into(),
+            Value::Text(text) | Value::Number(text) => text.as_bytes().into(),
+            Value::Boolean(is_true) if self.is_numeric => vec![b'0' + u8::from(*is_true)].into(),
+            Value::Floats(floats) => self
+                .join_elements(&Vec::from_iter(floats.iter().map(convert_float)))?
+                .into(),
+            Value::List(elements) if !elements.iter().any(is_nested) => {
+                self.join_elements(elements)?.into()
+            }
+            Value::Boolean(_) | Value::List(_) | Value::Map(_) => {
+                format_json(value).into_bytes().into()
+            }
+        }))
+    }
+
+    fn check_packed_vector<'value>(&self, bytes: &'value [u8]) -> Result<&'value [u8]> {
+        if let Some((format, index_name)) = self.vector_format {
+            ensure!(
+                bytes.len() == format.get_byte_count(),
+                "it has {} bytes, but {}, which needs {}",
+                bytes.len(),
+                describe_format(format, index_name),
+                format.get_byte_count()
+            );
+        }
+        Ok(bytes)
+    }
+
+    fn join_elements(&self, elements: &[Value]) -> Result<Vec<u8>> {
+        let mut texts: Vec<Cow<[u8]>> = Vec::new();
+        for element in elements
+            .iter()
+            .filter(|element| **element != Value::Missing)
+        {
+            let text = element
+                .get_scalar()
+                .map_or_else(|| format_json(element).into_bytes().into(), Cow::from);
+            if let Some(separator) = self.separator {
+                ensure!(
+                    !text.iter().any(|byte| separator.contains(byte)),
+                    "the tag {} contains {}: give the TAG field another SEPARATOR",
+                    quote_bytes(&text),
+                    quote_bytes(separator)
+                );
+            }
+            texts.push(text);
+        }
+        Ok(texts.join(self.separator.unwrap_or(b",")))
+    }
+
+    /// Without an index, the elements are FLOAT32.
+    fn encode_vector(&self, floats: &[f64]) -> Result<Vec<u8>> {
+        let mut element_type = ElementType::Float32;
+        if let Some((format, index_name)) = self.vector_format {
+            ensure!(
+                floats.len() == format.dimension as usize,
+                "it has {} elements, but {}",
+                floats.len(),
+                describe_format(format, index_name)
+            );
+            element_type = format.element_type;
+        }
+        let is_finite = |float: f64| match element_type {
+            ElementType::Float16 => f16::from_f64(float).is_finite(),
+            ElementType::BFloat16 => bf16::from_f64(float).is_finite(),
+            ElementType::Float32 | ElementType::Float64 => (float as f32).is_finite(),
+        };
+        if let Some(index) = floats.iter().position(|&float| !is_finite(float)) {
+            return Err(InvalidElement {
+                index,
+                value: floats[index],
+                type_name: element_type.get_name(),
+            }
+            .into());
+        }
+        let floats = floats.iter().copied();
+        Ok(match element_type {
+            ElementType::Float16 => floats
+                .flat_map(|float| f16::from_f64(float).to_le_bytes())
+                .collect(),
+            ElementType::BFloat16 => floats
+                .flat_map(|float| bf16::from_f64(float).to_le_bytes())
+                .collect(),
+            ElementType::Float32 => floats
+                .flat_map(|float| (float as f32).to_le_bytes())
+                .collect(),
+            ElementType::Float64 => floats.flat_map(f64::to_le_bytes).collect(),
+        })
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("element {index} is {value:?}: expected a finite value of {type_name}")]
+pub struct InvalidElement {
+    pub index: usize,
+    pub value: f64,
+    pub type_name: &'static str,
+}
+
+fn describe_format(format: VectorFormat, index_name: &[u8]) -> String {
+    format!(
+        "the index {} covers it with a VECTOR field whose TYPE is {} and DIM is {}",
+        quote_bytes(index_name),
+        format.element_type.get_name(),
+        format.dimension
+    )
+}
+
+/// A string is a list as JSON, NumPy or PostgreSQL print it.
+pub fn parse_vector(value: &Value) -> Result<Cow<'_, [f64]>> {
+    let parse_element = |(index, text): (usize, &[u8])| {
+        vecgraft_client::resp::parse_number::<f64>(text).with_context(|| format!("element {index}"))
+    };
+    Ok(match value {
+        Value::Floats(floats) => floats.into(),
+        Value::List(elements) => {
+            if let Some(index) = elements
+                .iter()
+                .position(|element| element.get_scalar().is_none())
+            {
+                let text = quote_bytes(format_json(&elements[index]).as_bytes());
+                bail!("element {index} is {text}: expected a number");
+            }
+            let texts = elements.iter().filter_map(Value::get_scalar);
+            texts
+                .enumerate()
+                .map(parse_element)
+                .collect::<Result<_>>()?
+        }
+        Value::Text(text) => {
+            let texts = text
+                .trim()
+                .trim_matches(['[', ']', '{', '}'])
+                .split([',', ' ', '\n']);
+            let texts = texts.filter(|text| !text.is_empty()).map(str::as_bytes);
+            (texts.enumerate().map(parse_element).collect::<Result<_>>())
+                .context("the string is not a list of numbers")?
+        }
+        Value::Bytes(_) => {
+            bail!("packed bytes do not tell their TYPE and DIM: create the index first")
+        }
+        _ => bail!(
+            "it is {}: expected a list of numbers",
+            quote_bytes(format_json(value).as_bytes())
+        ),
+    })
+}
+
+/// Writes a number that came from a 32-bit float as 8.1, and not as 8.100000381469727.
+fn convert_float(&float: &f64) -> Value {
+    match f64::from(float as f32) == float {
+        true => Value::from_float(float as f32),
+        false => Value::from_float(float),
+    }
+}
+
+fn is_nested(value: &Value) -> bool {
+    matches!(value, Value::Floats(_) | Value::List(_) | Value::Map(_))
+}
+
+/// Sorts the members of a map and omits its nulls, so that all file formats give one text.
+fn format_json(value: &Value) -> String {
+    let quote_text = |text: &str| serde_json::Value::from(text).to_string();
+    let format_list = |elements: &[Value]| {
+        format!(
+            "[{}]",
+            Vec::from_iter(elements.iter().map(format_json)).join(",")
+        )
+    };
+    match value {
+        Value::Missing => "null".to_owned(),
+        Value::Text(text) => quote_text(text),
+        Value::Number(text) if text.ends_with("inf") => quote_text(text),
+        Value::Number(text) => text.clone(),
+        Value::Bytes(bytes) => format!(
+            "{{\"{BASE64_MEMBER}\":\"{}\"}}",
+            BASE64_STANDARD.encode(bytes)
+        ),
+        Value::Boolean(is_true) => is_true.to_string(),
+        Value::Floats(floats) => format_list(&Vec::from_iter(floats.iter().map(convert_float))),
+        Value::List(elements) => format_list(elements),
+        Value::Map(members) => {
+            let members = members
+                .iter()
+                .filter(|(_, member)| *member != Value::Missing);
+            let mut texts = Vec::from_iter(members.map(|(name, member)| {
+                format!(
+                    "{}:{}",
+                    quote_text(&String::from_utf8_lossy(name)),
+                    format_json(member)
+                )
+            }));
+            texts.sort();
+            format!("{{{}}}", texts.join(","))
+        }
+    }
+}

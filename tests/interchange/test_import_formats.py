@@ -1,0 +1,251 @@
+"""Ordinary variants of Parquet and JSON Lines load alike, or get a message with the cause."""
+
+import codecs
+import datetime
+import decimal
+import gzip
+import json
+import uuid
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from harness import encode_vector
+from harness.interchange import read_documents, run_command
+
+SCHEMA = "tags TAG SEPARATOR | price NUMERIC v VECTOR FLAT 6 TYPE FLOAT32 DIM 2 DISTANCE_METRIC L2"
+ROWS = [
+    {
+        "id": 1,
+        "title": "é鞋",
+        "price": 20.0,
+        "tags": ["a", "b,c"],
+        "size": {"eu": 41},
+        "v": [1, 0.5],
+    },
+    {"id": 2, "title": "", "price": 9.5, "tags": [], "size": {"eu": None}, "v": [-2.25, 0]},
+    {"id": 3, "title": None, "price": None, "tags": None, "size": None, "v": None},
+]
+EXPECTED_FIELDS = {
+    b"doc:1": {
+        b"id": b"1",
+        b"title": "é鞋".encode(),
+        b"price": b"20",
+        b"tags": b"a|b,c",
+        b"size.eu": b"41",
+        b"v": encode_vector([1, 0.5]),
+    },
+    b"doc:2": {b"id": b"2", b"title": b"", b"price": b"9.5", b"v": encode_vector([-2.25, 0])},
+    b"doc:3": {b"id": b"3"},
+}
+
+
+@pytest.fixture
+def import_fields(primary, tmp_path):
+    """Returns a function that imports into an empty index, and returns the fields of each key."""
+
+    def import_fields(arguments, schema=SCHEMA):
+        primary.execute("FLUSHALL")
+        if schema:
+            primary.execute(*f"FT.CREATE i PREFIX 1 doc: SCHEMA {schema}".split())
+        run_command(f"import {arguments} --address {primary.address}", tmp_path)
+        return {key: fields for key, (fields, _) in read_documents(primary.connect()).items()}
+
+    return import_fields
+
+
+def format_lines(rows, **options):
+    return "".join(json.dumps(row, **options) + "\n" for row in rows)
+
+
+def replace_column(table, name, column):
+    return table.set_column(table.column_names.index(name), name, column)
+
+
+def test_load_variants_of_json_lines_alike(import_fields, tmp_path):
+    text = format_lines(ROWS, ensure_ascii=False)
+    first_line, other_lines = text.encode().split(b"\n", 1)
+    sparse_rows = [
+        {name: value for name, value in row.items() if value is not None} for row in ROWS
+    ]
+    for name, content in {
+        "plain.jsonl": text.encode(),
+        "escaped.ndjson": format_lines(ROWS, separators=(",", ":")).encode(),
+        "no-extension": text.rstrip().encode(),
+        "windows.json": text.replace("\n", "\r\n\r\n").encode("utf-8-sig"),
+        "concatenated.jsonl": first_line + b"\n \n" + codecs.BOM_UTF8 + other_lines,
+        "little-endian.jsonl": codecs.BOM_UTF16_LE + text.encode("utf-16-le"),
+        "big-endian.txt": codecs.BOM_UTF16_BE + text.encode("utf-16-be"),
+        "members.jsonl.gz": gzip.compress(first_line + b"\n") + gzip.compress(other_lines),
+        "a.jsonl.zst": pa.compress(text.encode(), "zstd", asbytes=True),
+        "python.jsonl": text.replace("null", "NaN").encode(),
+        "sparse.jsonl": format_lines(sparse_rows).encode(),
+        "float-ids.jsonl": format_lines(row | {"id": float(row["id"])} for row in ROWS).encode(),
+        "strings.jsonl": format_lines(
+            row | {"id": str(row["id"]), "v": str(row["v"] or "")} for row in ROWS
+        ).encode(),
+    }.items():
+        (tmp_path / name).write_bytes(content)
+        assert import_fields(name) == EXPECTED_FIELDS, name
+
+
+def test_load_variants_of_parquet_alike(import_fields, tmp_path):
+    table = pa.Table.from_pylist(ROWS)
+    variants = [
+        (table, {"compression": codec}) for codec in ["none", "gzip", "brotli", "lz4", "zstd"]
+    ]
+    variants += [
+        (table, {"row_group_size": 1, "data_page_version": "2.0", "write_page_checksum": True}),
+        (table, {"version": "1.0", "use_compliant_nested_type": False, "use_dictionary": False}),
+        (table.append_column("__index_level_0__", pa.array([7, 8, 9])), {}),
+        (replace_column(table, "title", table["title"].dictionary_encode()), {}),
+        (replace_column(table, "price", pa.array([20, 9.5, np.nan])), {}),
+        (
+            replace_column(
+                table, "size", pa.array([{"eu": 41}, {}, None], pa.map_(pa.string(), pa.int8()))
+            ),
+            {},
+        ),
+        (
+            replace_column(
+                table, "v", pa.array([encode_vector([1, 0.5]), encode_vector([-2.25, 0]), None])
+            ),
+            {},
+        ),
+    ]
+    for name, column_type in [
+        ("v", pa.list_(pa.float32())),
+        ("v", pa.list_(pa.float16())),
+        ("v", pa.large_list(pa.float64())),
+        ("v", pa.list_(pa.float32(), 2)),
+        ("id", pa.uint8()),
+        ("id", pa.float64()),
+        ("id", pa.large_string()),
+        ("price", pa.decimal128(10, 2)),
+    ]:
+        variants.append((replace_column(table, name, table[name].cast(column_type)), {}))
+    for variant, options in variants:
+        pq.write_table(variant, tmp_path / "a.parquet", **options)
+        assert import_fields("a.parquet") == EXPECTED_FIELDS, (variant.schema, options)
+
+
+def test_load_directories_of_parts_and_partitions(import_fields, tmp_path):
+    table = pa.Table.from_pylist(ROWS)
+    (tmp_path / "parts").mkdir()
+    for name in ["_SUCCESS", ".part-2.crc", "README.md"]:
+        (tmp_path / "parts" / name).write_text("x")
+    pq.write_table(pa.Table.from_pylist([ROWS[0] | {"title": "old"}]), tmp_path / "parts/part-2")
+    pq.write_table(table.slice(0, 0), tmp_path / "parts/part-3")
+    pq.write_table(table, tmp_path / "parts/part-10")
+    assert import_fields("parts") == EXPECTED_FIELDS
+    pq.write_to_dataset(table, tmp_path / "partitions", partition_cols=["id", "title"])
+    assert import_fields("partitions") == EXPECTED_FIELDS
+
+
+def test_convert_every_kind_of_value(import_fields, tmp_path):
+    time = datetime.datetime(1969, 12, 31, 23, 59, 58, 500_000)
+    columns = {
+        "id": (pa.scalar(2**64 - 1, pa.uint64()), b"18446744073709551615"),
+        "day": (pa.scalar(datetime.date(1970, 1, 3)), b"172800"),
+        "time": (pa.scalar(time, pa.timestamp("ns")), b"-1.5"),
+        "amount": (pa.scalar(decimal.Decimal("-0.050"), pa.decimal128(30, 3)), b"-0.05"),
+        "uuid": (pa.scalar(uuid.UUID(int=1).bytes, pa.uuid()), str(uuid.UUID(int=1)).encode()),
+        "ratio": (pa.scalar(0.1, pa.float32()), b"0.1"),
+        "is_new": (pa.scalar(True), b"true"),
+        "price": (pa.scalar(True), b"1"),
+        "tags": (pa.scalar([8.1, None, 9], pa.list_(pa.float32())), b"8.1|9"),
+        "sizes": (pa.scalar([41, 42]), b"41,42"),
+        "other_vector": (pa.scalar([0.1, 2]), encode_vector([0.1, 2])),
+        "v": (pa.scalar([1, -2], pa.list_(pa.int8())), encode_vector([1, -2])),
+        "images": (
+            pa.scalar([{"w": [1], "h": None}, None, {"w": [], "h": "x"}]),
+            b'[{"w":[1]},null,{"h":"x","w":[]}]',
+        ),
+        "matrix": (pa.scalar([[1.5, 2], [], [3]]), b"[[1.5,2],[],[3]]"),
+    }
+    table = pa.table({name: pa.repeat(value, 2) for name, (value, _) in columns.items()})
+    fields = {name.encode(): expected for name, (_, expected) in columns.items()}
+    for uses_int96 in [False, True]:
+        pq.write_table(table, tmp_path / "a.parquet", use_deprecated_int96_timestamps=uses_int96)
+        assert import_fields("a.parquet") == {b"doc:" + fields[b"id"]: fields}
+    names = ["id", "is_new", "price", "sizes", "other_vector", "v", "images", "matrix"]
+    (tmp_path / "a.jsonl").write_text(format_lines(table.select(names).to_pylist()))
+    expected_fields = {name.encode(): fields[name.encode()] for name in names}
+    assert import_fields("a.jsonl") == {b"doc:" + fields[b"id"]: expected_fields}
+
+
+def test_convert_vectors_to_the_type_of_the_index(import_fields, tmp_path):
+    vector = np.array([0.1, -3])
+    (tmp_path / "a.jsonl").write_text(format_lines([{"id": 0, "v": vector.tolist()}]))
+    np.save(tmp_path / "a.npy", vector[None])
+    for type_name, expected_bytes in [
+        ("FLOAT16", vector.astype("<f2").tobytes()),
+        ("BFLOAT16", b"\xcd\x3d\x40\xc0"),
+        ("FLOAT64", vector.tobytes()),
+    ]:
+        schema = f"v VECTOR FLAT 6 TYPE {type_name} DIM 2 DISTANCE_METRIC L2"
+        for name in ["a.jsonl", "a.npy"]:
+            assert import_fields(name, schema)[b"doc:0"][b"v"] == expected_bytes
+
+
+def test_select_keys_and_columns_and_create_an_index(import_fields, primary, tmp_path):
+    pq.write_table(pa.Table.from_pylist(ROWS[:2]), tmp_path / "a.parquet")
+    (tmp_path / "a.jsonl").write_text(format_lines(ROWS[:2]))
+    for name in ["a.parquet", "a.jsonl"]:
+        flags = "--key-column price --prefix p: --columns size,v --rename v=e,size.eu=eu"
+        assert import_fields(f"{name} {flags} --index new --metric cosine", None) == {
+            b"p:20": {b"eu": b"41", b"e": encode_vector([1, 0.5])},
+            b"p:9.5": {b"e": encode_vector([-2.25, 0])},
+        }
+        search = ["*=>[KNN 1 @e $q]", "PARAMS", 2, "q", encode_vector([-1, 0]), "NOCONTENT"]
+        assert primary.execute("FT.SEARCH", "new", *search) == [1, b"p:9.5"]
+    numbered_fields = import_fields("a.parquet a.jsonl --first-id 10 --columns id")
+    assert numbered_fields == {b"doc:%d" % (10 + n): {b"id": b"%d" % (1 + n % 2)} for n in range(4)}
+
+
+def test_name_the_cause_and_the_row_of_bad_input(primary, tmp_path):
+    primary.execute(*f"FT.CREATE i PREFIX 1 doc: SCHEMA {SCHEMA}".split())
+    np.savez(tmp_path / "a.npz", v=np.ones((3, 2)))
+    pq.write_table(
+        pa.Table.from_pylist([ROWS[0], ROWS[1] | {"v": [1, None]}]), tmp_path / "a.parquet"
+    )
+    parquet_bytes = (tmp_path / "a.parquet").read_bytes()
+    first_line = format_lines(ROWS[:1]).encode()
+    cases = [
+        ("a.npz", None, "a ZIP archive, such as an .npz file"),
+        ("a.parquet", None, "row 1: field \"v\": element 1 is 'null'"),
+        ("a.parquet --key-column sku", None, 'there is no column "sku" among ["id", "title"'),
+        ("a.parquet --columns titel", None, '--columns or --rename names "titel"'),
+        ("a.parquet --rename title=id", None, 'row 0: two columns go to the field "id"'),
+        ("b.parquet", parquet_bytes[:-20], "not a complete Parquet file"),
+        ("a.jsonl", b"\n", "a.jsonl is empty"),
+        ("a.csv", b"id,v\n", "is a CSV file"),
+        ("a.json", json.dumps(ROWS).encode(), "line 1: it begins an array"),
+        ("a.json", json.dumps(ROWS[0], indent=1).encode(), "must end in the line"),
+        ("a.jsonl", first_line.decode().encode("utf-16-le"), "line 1: it has a zero byte"),
+        ("a.jsonl.gz", gzip.compress(first_line)[:-9], "truncated or damaged"),
+    ]
+    for second_line, expected_message in [
+        (b'{"id": 2, "title": "\xe9"}', "it is not UTF-8"),
+        (b'{"id": 2, "price": Infinity}', "invalid JSON: expected value at byte 20; JSON has no"),
+        (b'{"id": null}', 'the key column "id" is null'),
+        (b'{"id": 2, "v": [1, 2, 3]}', "field \"v\": it has 3 elements, but the index 'i'"),
+        (b'{"id": 2, "v": [1, 1e39]}', 'field "v": element 1 is 1e39'),
+        (b'{"id": 2, "tags": ["a|b"]}', "field \"tags\": the tag 'a|b' contains '|'"),
+        (b'{"id": 2, "__expiry_unix_ms": 60}', "__expiry_unix_ms is '60'"),
+        (b'{"a": ' * 99 + b"1" + b"}" * 99, 'member "a"'),
+    ]:
+        cases.append(("a.jsonl", first_line + b"\n" + second_line, f"line 3: {expected_message}"))
+    for arguments, content, expected_message in cases:
+        if content:
+            (tmp_path / arguments).write_bytes(content)
+        output = run_command(f"import {arguments} --address {primary.address}", tmp_path, 1)
+        assert expected_message in output
+    assert primary.execute("DBSIZE") == 0
+
+    rows = [{"id": index, "price": "cheap" if index == 700 else 1} for index in range(1000)]
+    (tmp_path / "a.jsonl").write_text(format_lines(rows))
+    output = run_command(f"import a.jsonl --address {primary.address}", tmp_path, 1)
+    assert 'line 701, key "doc:700": ERR' in output
