@@ -39,6 +39,8 @@ pub enum BenchCommand {
     Faults(faults::FaultOptions),
     /// Run such a cluster for an hour with failovers and joining replicas, as one checked history
     Soak(faults::SoakOptions),
+    /// Upgrade such a cluster node by node under load through a router, roll it back, and upgrade it again
+    Upgrade(faults::UpgradeOptions),
     /// Record and check a history on running nodes, while faults are injected from outside
     Record(record::RecordOptions),
     /// Check a saved history again
@@ -59,6 +61,7 @@ pub fn run_bench(command: BenchCommand) -> Result<()> {
         BenchCommand::Spike(options) => spike::run_spike(*options),
         BenchCommand::Faults(options) => faults::run_faults(options),
         BenchCommand::Soak(options) => faults::run_soak(options),
+        BenchCommand::Upgrade(options) => faults::run_upgrade(options),
         BenchCommand::Record(options) => record::run_record(options),
         BenchCommand::Check(options) => record::run_check(options),
         BenchCommand::Launch(options) => run_launcher(options),

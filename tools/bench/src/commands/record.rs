@@ -2,6 +2,7 @@
 
 use crate::check::{CheckOptions, check_history};
 use crate::client::ConnectionOptions;
+use crate::client::driver::Target;
 use crate::dataset::Workload;
 use crate::history::History;
 use crate::history::availability::{Availability, measure_availability};
@@ -52,7 +53,7 @@ pub fn run_record(options: RecordOptions) -> Result<()> {
         options.stress.write_mix,
         options.seed,
     )?;
-    let load = StressLoad::start(&mut recording, options.stress)?;
+    let load = StressLoad::start(&mut recording, options.stress, Target::Primary)?;
     wait_with_progress("record", options.duration, || {
         format!("{} writes", load.get_acknowledged_count())
     });

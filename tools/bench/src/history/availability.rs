@@ -36,6 +36,41 @@ pub struct Availability {
     pub election_count: u64,
     /// The second of each election that no recorded fault called for.
     pub needless_election_seconds: Vec<u64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub routers: Vec<RouterAvailability>,
+}
+
+/// What the clients of one router have seen in the whole history.
+#[derive(Debug, Default, Serialize)]
+pub struct RouterAvailability {
+    pub search_count: u64,
+    pub failed_search_count: u64,
+    pub write_count: usize,
+    /// Refused, or with an unknown outcome.
+    pub failed_write_count: u64,
+    pub longest_write_gap_ms: u64,
+}
+
+fn measure_router(events: &[Event], router: usize) -> RouterAvailability {
+    let (mut result, mut write_times_us) = (RouterAvailability::default(), Vec::new());
+    for event in events.iter().filter(|event| event.node == router) {
+        match event.kind {
+            _ if is_acknowledged_write(event) => write_times_us.push(event.received_us),
+            EventKind::Write { .. } => result.failed_write_count += 1,
+            EventKind::Search(_) => result.search_count += 1,
+            EventKind::SearchFailure(_) => result.failed_search_count += 1,
+            _ => {}
+        }
+    }
+    write_times_us.sort_unstable();
+    let gaps_us = write_times_us
+        .array_windows()
+        .map(|[start, end]| end - start);
+    RouterAvailability {
+        write_count: write_times_us.len(),
+        longest_write_gap_ms: gaps_us.max().unwrap_or(0) / 1000,
+        ..result
+    }
 }
 
 /// The longest write latency, or the longest time without an acknowledged write, in ms.
@@ -73,6 +108,9 @@ pub fn measure_availability(history: &History) -> Availability {
         seconds,
         writes_per_second: write_times_us.len() as f64 / seconds,
         fault_count: faults.len(),
+        routers: (history.node_count..history.addresses.len())
+            .map(|router| measure_router(events, router))
+            .collect(),
         ..Availability::default()
     };
     for (window_us, fault) in &faults {

@@ -213,7 +213,17 @@ impl LocalCluster {
 
     /// Starts the router with the index `router`, and waits until it passes on a read.
     pub fn start_router(&mut self, router: usize, cores: Option<&CoreSet>) -> Result<()> {
+        self.start_router_with_flags(router, cores, "")
+    }
+
+    pub fn start_router_with_flags(
+        &mut self,
+        router: usize,
+        cores: Option<&CoreSet>,
+        flags: &str,
+    ) -> Result<()> {
         let mut command = self.create_command(router, "router", cores)?;
+        command.args(flags.split_whitespace());
         command.args([
             "--cluster",
             &self.cluster.addresses[..self.voter_count].join(","),

@@ -59,7 +59,11 @@ pub struct StressLoad {
 }
 
 impl StressLoad {
-    pub fn start(recording: &mut Recording, options: StressOptions) -> Result<Self> {
+    pub fn start(
+        recording: &mut Recording,
+        options: StressOptions,
+        write_target: Target,
+    ) -> Result<Self> {
         recording.timeout = REPLY_TIMEOUT;
         let node_count = recording.cluster.addresses.len();
         let endpoint_count = recording.cluster.list_routers().end;
@@ -117,7 +121,7 @@ impl StressLoad {
             ]);
         }
         Ok(Self {
-            writers: start_writers(Target::Primary, 0, PRIMARY_WRITER_COUNT, options.write_rate),
+            writers: start_writers(write_target, 0, PRIMARY_WRITER_COUNT, options.write_rate),
             other_tasks,
         })
     }

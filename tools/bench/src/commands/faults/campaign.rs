@@ -4,6 +4,7 @@
 //! timing, so a failed campaign keeps its logs, data and history.
 
 use super::injector::Injector;
+use crate::client::driver::Target;
 use crate::commands::record::{combine_results, report_history};
 use crate::dataset::{DatasetSpec, Distribution, Workload};
 use crate::history::availability::Availability;
@@ -66,6 +67,8 @@ pub struct CampaignOptions {
 
 pub struct Campaign<'a> {
     pub injector: Injector,
+    /// Gets the main load of writes.
+    pub write_target: Target,
     options: &'a CampaignOptions,
 }
 
@@ -91,7 +94,11 @@ impl<'a> Campaign<'a> {
         let mut injector = Injector::new(local, rng, options.recovery_timeout);
         injector.has_diskless_read_replicas = options.diskless_read_replicas;
         injector.allows_disk_mode = !options.no_disk_mode;
-        Ok(Self { injector, options })
+        Ok(Self {
+            injector,
+            write_target: Target::Primary,
+            options,
+        })
     }
 
     /// Starts and loads the cluster, then calls `check_histories`.
@@ -162,7 +169,7 @@ impl<'a> Campaign<'a> {
             options.stress.write_mix,
             options.seed,
         )?;
-        let load = StressLoad::start(&mut recording, options.stress)?;
+        let load = StressLoad::start(&mut recording, options.stress, self.write_target)?;
         let result = inject_faults(injector);
         load.stop_clients(&mut recording);
         let result =

@@ -80,16 +80,22 @@ impl Injector {
     }
 
     pub fn run_scenario(&mut self, scenario: Scenario) -> Result<()> {
+        let value = (scenario.to_possible_value()).context("scenario must have a name")?;
+        self.run_fault(value.get_name(), |injector| scenario.inject_fault(injector))
+    }
+
+    /// Calls `inject_fault` on a recovered cluster, restores the cluster and records the fault.
+    pub fn run_fault(
+        &mut self,
+        name: &str,
+        inject_fault: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
         // Lets the clients send what they queued during the previous outage.
         self.sleep_ms(700..1200);
         self.wait_for_recovery()?;
         self.scenario_count += 1;
         self.fault = Fault {
-            name: scenario
-                .to_possible_value()
-                .context("scenario must have a name")?
-                .get_name()
-                .to_owned(),
+            name: name.to_owned(),
             ..Fault::default()
         };
         let description = format!("fault {} ({})", self.scenario_count, self.fault.name);
@@ -98,7 +104,7 @@ impl Injector {
             self.local.cluster.get_primary()
         ));
         let start_us = get_time_us();
-        let result = scenario.inject_fault(self);
+        let result = inject_fault(self);
         self.fault.undo_us = get_time_us();
         let result = result.and_then(|()| self.restore_cluster());
         let kind = EventKind::Fault(std::mem::take(&mut self.fault).into());

@@ -6,8 +6,10 @@ mod injector;
 mod scenarios;
 mod sequences;
 mod soak;
+mod upgrade;
 
 pub use soak::{SoakOptions, run_soak};
+pub use upgrade::{UpgradeOptions, run_upgrade};
 
 use anyhow::{Result, ensure};
 use campaign::{Campaign, CampaignOptions};
