@@ -16,8 +16,9 @@ use vecgraft_store::{LoaderOptions, Store};
 use vecgraft_transfer::{Fetch, Transfer, TransferError, TransferHost};
 use vecgraft_transport::Transport;
 
-/// The dialer's first message follows its preamble, nonce, two proofs and empty cluster name, and a frame header.
-const HELLO_OFFSET: u64 = 6 + 16 + 2 * 32 + 9 + 8;
+/// The variant of the dialer's first request follows its preamble, nonce, two proofs, the frame that ends
+/// the handshake, a frame header and the head of a CBOR array.
+const HELLO_OFFSET: u64 = 6 + 16 + 2 * 32 + 9 + 8 + 1;
 const JOIN_TAG: u8 = 0;
 const READ_TAG: u8 = 1;
 
