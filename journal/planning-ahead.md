@@ -26,6 +26,7 @@ round trips, and the three stages' serial times added up. At 768 dimensions, 15,
   waits and is planned again on the applied state, so a refusal rests on a measurement as before.
 - **One thread answers in the order of the plans.** A batch without a record takes its turn too, because a nil or an error can depend on
   a pending record. After a failure, later batches get an error, every node skips their records by the parent hash, and the leadership begins again.
+  Nothing is planned ahead of a batch without a record, [which is no parent](bugs/refusal-behind-unchanged-batch.md).
 - **At most eight batches are in flight, at least 1 ms apart,** because each record has a fixed cost on every replica. Over a long round
   trip the interval grows to an eighth of the commit, up to 10 ms. With nothing in flight a write is planned at once.
 

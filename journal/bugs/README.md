@@ -159,6 +159,7 @@ commit after it restores 5ac28ac.
 - [redisvl's filter for a tag with a backtick was refused](tag-backtick.md)
 - [Large requests and replies got a full node of 1 GiB killed](large-replies-kill-full-node.md)
 - [A write and a request took the same free memory](writes-ignore-reserved-memory.md)
+- [A refused write was applied, and a router applied it twice](refusal-behind-unchanged-batch.md)
 - [Reads during a large delete got a full node killed](reads-during-delete-kill-node.md)
 - [Reads stalled a sliced record for minutes](reads-stall-sliced-record.md)
 - [The eviction of a client that had not written hid its reason, or freed nothing](eviction-without-writes.md)

@@ -3,9 +3,11 @@
 import contextlib
 import time
 
+import redis
+
 from harness import Cluster, Node, wait_until
 from harness.products import load_churned_products
-from harness.raw_client import RawClient
+from harness.raw_client import ErrorReply, RawClient, encode_request
 
 
 def test_add_a_voter_to_a_durable_primary_that_rebuilt_its_graph(
@@ -65,3 +67,32 @@ def test_report_a_pause_as_lag_before_the_primary_learns_of_its_successor(cluste
             client.send_bytes(b"INFO replication\n")
         primary.resume()
         assert not any(b"\nlag_ms:0\r" in client.read_reply() for client in clients)
+
+
+def test_apply_no_refused_write_behind_a_write_that_changes_nothing(cluster: Cluster) -> None:
+    primary, *followers = voters = cluster.start_voters()
+    with RawClient(primary.port) as deleter, RawClient(primary.port) as incrementer:
+        for client in (deleter, incrementer):
+            client.execute("HINCRBY", "other", "count", 1)
+        for follower in followers:
+            follower.pause()
+        deleter.send_bytes(encode_request("DEL", "missing"))
+        # The fault needs two batches. If the writes share one, the assertions hold too.
+        time.sleep(0.02)
+        incrementer.send_bytes(encode_request("HINCRBY", "key", "count", 1))
+        assert isinstance(deleter.read_reply(), ErrorReply)
+        for follower in followers:
+            follower.resume()
+        reply = incrementer.read_reply()
+
+    def read_count_in_a_write() -> list[int | bytes | None] | None:
+        with contextlib.suppress(redis.ResponseError):
+            transaction = cluster.wait_for_primary(voters).connect().pipeline()
+            return transaction.hincrby("other", "count").hget("key", "count").execute()
+        return None
+
+    _, count = wait_until(read_count_in_a_write, "an accepted write")
+    if not isinstance(reply, ErrorReply):
+        assert count == b"1"
+    elif not reply.message.startswith("TIMEOUT"):
+        assert count is None, reply

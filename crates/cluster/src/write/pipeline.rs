@@ -2,7 +2,8 @@
 //!
 //! Invariants (P1): a batch is planned only on a state that holds every committed record, followed
 //! by this leadership's records in flight. After one of those fails, all are resolved before the next
-//! plan. An error other than `TIMEOUT` is sent only for a write that can never take effect.
+//! plan. An error other than `TIMEOUT` is sent only for a write that can never take effect, so no
+//! batch is planned ahead of one that can fail without a record.
 
 use super::admission::{Admission, REFUSAL_SUFFIX, Resources};
 use super::backlog::Batch;
@@ -315,6 +316,7 @@ impl<'a> Pipeline<'a> {
             false => Origin::Client,
         };
         self.last_reply_time.take_if(|_| origin == Origin::Client);
+        let needs_confirmation = planned.record.is_none() && origin == Origin::Client;
         let proposed = ProposedBatch {
             batch,
             results: planned.results,
@@ -330,6 +332,10 @@ impl<'a> Pipeline<'a> {
             .proposals
             .send((self.start_commit(planned.record, origin), proposed));
         assert!(result.is_ok(), "the replier must outlive the pipeline");
+        // No record depends on this batch, so a later one could take effect although it is refused.
+        if needs_confirmation {
+            self.window.collect_batches(Duration::MAX);
+        }
     }
 
     fn start_commit(&self, record: Option<Bytes>, origin: Origin) -> Commit {

@@ -59,8 +59,8 @@ pub(crate) fn run_replier(
 }
 
 impl ProposedBatch {
-    /// Returns the error that the writes got, if any. A record takes effect only after its parent, so
-    /// `preceding_error` is true of these writes too.
+    /// Returns the error that the writes got, if any. A batch is planned ahead only of records, and takes
+    /// effect only after them, so `preceding_error` is true of these writes too.
     fn send_replies(
         self,
         outcome: Result<(), CommandError>,
