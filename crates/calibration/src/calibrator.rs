@@ -1,6 +1,7 @@
 //! Keeps a window of recent measurements for each table, within a CPU budget.
 
 use crate::decision::TableEvidence;
+use crate::graph_summary::GraphSummary;
 use crate::probe::{ProbeResult, Prober};
 use crate::query_window::QueryWindow;
 use crate::scan_schedule::{DEFAULT_NODES_PER_PROBE, ScanSchedule};
@@ -11,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use vecgraft_graph::{Graph, SearchScratch, SlotCounts, VectorSource};
+use vecgraft_graph::{Graph, SearchScratch, VectorSource};
 use vecgraft_model::{Filter, SlotIndex, TableId};
 use vecgraft_search::SearchContext;
 use vecgraft_state::Store;
@@ -22,11 +23,6 @@ use vecgraft_state::table::Table;
 
 /// Measurements kept of stored vectors.
 const STORED_WINDOW_LENGTH: usize = 512;
-/// A measurement is urgent to repeat once the table's size has changed by this factor.
-const URGENT_SIZE_RATIO: f64 = 1.25;
-/// With more than one dead node per this many live ones, the repair of a mass delete is under way. A
-/// steady stream of deletes leaves less than half as many.
-const LIVE_NODES_PER_DEAD_NODE: u32 = 8;
 /// A step measures as many probes of each kind as the table's vectors fit into this size, within
 /// `STEP_PROBE_COUNTS`. The effort is then selected again.
 const STEP_VECTOR_BYTES: usize = 512 << 20;
@@ -53,32 +49,12 @@ struct Observation {
     table: Arc<Table>,
     graph: Arc<Graph>,
     model: EffortModel,
-    version: GraphVersion,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct GraphVersion {
-    pub digest: u64,
-    pub counts: SlotCounts,
-}
-
-impl GraphVersion {
-    fn is_under_repair(self) -> bool {
-        self.counts.dead_count > self.counts.live_count / LIVE_NODES_PER_DEAD_NODE
-    }
-
-    pub fn is_similar(self, later: Self) -> bool {
-        !self.is_under_repair() && !self.has_more_nodes(later) && !later.has_more_nodes(self)
-    }
-
-    fn has_more_nodes(self, other: Self) -> bool {
-        f64::from(self.counts.live_count) > URGENT_SIZE_RATIO * f64::from(other.counts.live_count)
-    }
+    version: GraphSummary,
 }
 
 /// A stored vector is replaced by another one, and not measured again.
 struct StoredProbe {
-    version: GraphVersion,
+    version: GraphSummary,
     result: ProbeResult,
 }
 
@@ -257,12 +233,12 @@ fn summarize_efforts(calibration: &Calibration) -> [[impl Debug + PartialEq + Co
 }
 
 impl TableState {
-    fn needs_stored_probe(&self, version: GraphVersion) -> bool {
+    fn needs_stored_probe(&self, version: GraphSummary) -> bool {
         self.stored_probes.len() < STORED_WINDOW_LENGTH || self.stored_probes[0].version != version
     }
 
     /// Lists the graph versions of the oldest measurement of each kind.
-    fn list_oldest_versions(&self) -> impl Iterator<Item = GraphVersion> {
+    fn list_oldest_versions(&self) -> impl Iterator<Item = GraphSummary> {
         let stored_version = self.stored_probes.front().map(|probe| probe.version);
         (stored_version.into_iter()).chain(
             self.windows
@@ -272,7 +248,7 @@ impl TableState {
     }
 
     /// Returns whether some measurements are from before the end of a mass delete and its repair.
-    fn precedes_mass_delete(&self, version: GraphVersion) -> bool {
+    fn precedes_mass_delete(&self, version: GraphSummary) -> bool {
         version.is_under_repair()
             || (self.list_oldest_versions())
                 .any(|old| old.is_under_repair() || old.has_more_nodes(version))
@@ -325,7 +301,7 @@ fn observe_tables(store: &Store) -> BTreeMap<TableId, Observation> {
             is_traversal_useful(table, counts.live_count, 0.0).then(|| Observation {
                 table: table.clone(),
                 model: state.get_effort_model(table),
-                version: GraphVersion {
+                version: GraphSummary {
                     digest: graph.get_digest(),
                     counts,
                 },

@@ -3,7 +3,7 @@
 //! The ground truth is a scan of codes, which follows no link, or on a large table mostly a wide search.
 //! It is computed for each measurement and then dropped, so later writes cannot invalidate it.
 
-use crate::fine_codes::{FineMissRates, measure_fine_misses};
+use crate::fine_misses::{FineMissRates, measure_fine_misses};
 use crate::measurement::{Measurement, WIDEST_LEVELS};
 use crate::scan_schedule::ScanSchedule;
 use vecgraft_graph::{FineDistances, Graph, Neighbor, SearchQuery, SearchScratch};

@@ -2,7 +2,7 @@
 //!
 //! A query here is a vector and the filter that follows it.
 
-use crate::calibrator::GraphVersion;
+use crate::graph_summary::GraphSummary;
 use crate::probe::ProbeResult;
 use rand::rngs::SmallRng;
 use std::collections::{HashMap, VecDeque};
@@ -25,7 +25,7 @@ pub(crate) struct QueryProbe {
     sample_number: u64,
     /// Of the latest sample when this query was measured.
     measured_sample_number: u64,
-    version: GraphVersion,
+    version: GraphSummary,
     pub result: ProbeResult,
 }
 
@@ -38,7 +38,7 @@ pub(crate) struct QueryWindow {
     sample_count: u64,
     /// One for each of the latest distinct queries, with the oldest measurement first.
     probes: VecDeque<QueryProbe>,
-    retired_results: VecDeque<(GraphVersion, ProbeResult)>,
+    retired_results: VecDeque<(GraphSummary, ProbeResult)>,
 }
 
 impl QueryWindow {
@@ -61,7 +61,7 @@ impl QueryWindow {
         self.probes.len()
     }
 
-    pub fn get_oldest_version(&self) -> Option<GraphVersion> {
+    pub fn get_oldest_version(&self) -> Option<GraphSummary> {
         self.probes.front().map(|probe| probe.version)
     }
 
@@ -69,7 +69,7 @@ impl QueryWindow {
     /// if there is neither.
     pub fn measure_due_query(
         &mut self,
-        version: GraphVersion,
+        version: GraphSummary,
         measure_query: impl FnOnce(&[u8]) -> Option<ProbeResult>,
     ) -> bool {
         let (query, query_hash, sample_number) = match self.backlog.take_heaviest_sample() {
@@ -121,7 +121,7 @@ impl QueryWindow {
     }
 
     /// Forgets the retired results that describe a graph of another size than `version`.
-    pub fn drop_outdated_results(&mut self, version: GraphVersion) {
+    pub fn drop_outdated_results(&mut self, version: GraphSummary) {
         self.retired_results
             .retain(|&(old, _)| old.is_similar(version));
     }
@@ -163,7 +163,7 @@ mod tests {
     /// Measures all due queries, and returns the number of measurements.
     fn measure_queries(window: &mut QueryWindow, digest: u64) -> usize {
         let (counts, mut measurement_count) = (Default::default(), 0);
-        while window.measure_due_query(GraphVersion { digest, counts }, |query| {
+        while window.measure_due_query(GraphSummary { digest, counts }, |query| {
             measurement_count += 1;
             Some(ProbeResult {
                 fine_miss_rates: None,

@@ -1,7 +1,7 @@
 //! Which effort follows from which measurements.
 
-use crate::calibrator::GraphVersion;
 use crate::decision::TableEvidence;
+use crate::graph_summary::GraphSummary;
 use crate::measurement::Measurement;
 use crate::probe::ProbeResult;
 use crate::query_window::QueryWindow;
@@ -215,7 +215,7 @@ fn keep_the_level_that_the_stored_vectors_need_while_the_queries_are_easy() {
 /// Returns a window with one distinct query for each of `measurements`.
 fn create_window(measurements: &[Measurement]) -> QueryWindow {
     let (mut window, random) = (QueryWindow::default(), &mut SmallRng::seed_from_u64(0));
-    let version = GraphVersion {
+    let version = GraphSummary {
         digest: 0,
         counts: Default::default(),
     };

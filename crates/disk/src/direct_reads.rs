@@ -1,7 +1,7 @@
 //! Batches of direct reads. An event loop has a queue of its own, whose completions a task collects. Any
 //! other thread borrows one, and waits once for its whole batch.
 
-use crate::kernel_queue::{Batch, DirectRead, KernelQueue, create_signal};
+use crate::kernel_queue::{DirectRead, KernelQueue, ReadBatch, create_signal};
 use crate::{AlignedBuffer, MAX_RANGE_COUNT};
 use parking_lot::Mutex;
 use std::cell::RefCell;
@@ -133,7 +133,7 @@ fn release_permits(owner: &mut Owner, read_count: usize) {
     (owner.permits.iter_mut()).for_each(|permits| drop(permits.split(read_count)));
 }
 
-fn finish_batch(batch: Batch<Owner>) {
+fn finish_batch(batch: ReadBatch<Owner>) {
     let _ = batch.owner.sender.send((batch.buffer, batch.byte_counts));
 }
 

@@ -19,6 +19,8 @@ use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+/// Ranges in one batch.
+pub const MAX_RANGE_COUNT: usize = 64;
 /// From `linux/aio_abi.h`.
 const IOCB_CMD_PREAD: u16 = 0;
 const IOCB_FLAG_RESFD: u32 = 1;
@@ -60,7 +62,7 @@ pub(crate) struct DirectRead {
     pub destination: Range<usize>,
 }
 
-pub(crate) struct Batch<Owner> {
+pub(crate) struct ReadBatch<Owner> {
     pub owner: Owner,
     pub buffer: AlignedBuffer,
     /// The bytes that each read has returned: 0 if it failed, or would have blocked.
@@ -70,7 +72,7 @@ pub(crate) struct Batch<Owner> {
 
 pub(crate) struct KernelQueue<Owner> {
     context: libc::c_ulong,
-    batches: HashMap<u32, Batch<Owner>>,
+    batches: HashMap<u32, ReadBatch<Owner>>,
     next_id: u32,
 }
 
@@ -105,7 +107,7 @@ impl<Owner> KernelQueue<Owner> {
         reads: &[DirectRead],
         mut buffer: AlignedBuffer,
         owner: Owner,
-    ) -> Option<Batch<Owner>> {
+    ) -> Option<ReadBatch<Owner>> {
         while self.batches.contains_key(&self.next_id) {
             self.next_id = self.next_id.wrapping_add(1);
         }
@@ -143,7 +145,7 @@ impl<Owner> KernelQueue<Owner> {
                 pointers.as_ptr(),
             )
         };
-        let batch = Batch {
+        let batch = ReadBatch {
             owner,
             buffer,
             byte_counts: vec![0; reads.len()],
@@ -162,7 +164,7 @@ impl<Owner> KernelQueue<Owner> {
         &mut self,
         waits: bool,
         mut report_progress: impl FnMut(&mut Owner, usize),
-        mut finish: impl FnMut(Batch<Owner>),
+        mut finish: impl FnMut(ReadBatch<Owner>),
     ) {
         let mut events = [Event::default(); EVENT_BUFFER_LENGTH];
         loop {

@@ -19,7 +19,8 @@ pub use directory::{
     get_free_bytes, is_id_name, is_read_failure, list_file_names, remove_file_gradually,
     restrict_new_files_to_owner, set_tmpfs_limit, sync_directory,
 };
+pub use kernel_queue::MAX_RANGE_COUNT;
 pub use page_cache::CachedPages;
-pub use scattered_reader::{MAX_RANGE_COUNT, ScatteredBytes, ScatteredReader};
+pub use scattered_reader::{ScatteredBytes, ScatteredReader};
 pub use step_hook::StepHook;
 pub use temporary_directory::TemporaryDirectory;

@@ -4,6 +4,7 @@
 //! time than reads that fill the page cache. A few batches fill it, so that frequently read ranges end
 //! up there.
 
+use crate::MAX_RANGE_COUNT;
 use crate::device_queue::find_device_permits;
 use crate::direct_reads::{DirectReads, read_blocking};
 use crate::kernel_queue::DirectRead;
@@ -19,8 +20,6 @@ use tokio::sync::Semaphore;
 use vecgraft_memory::measure_free_memory;
 use vecgraft_suspension::{is_in_job, suspend_until};
 
-/// Ranges in one batch.
-pub const MAX_RANGE_COUNT: usize = 64;
 /// If the first this many ranges of a batch are not cached, the others count as not cached either. The
 /// vectors of a frequent query are cached together, and each check takes a system call.
 const PROBED_RANGE_COUNT: usize = 4;

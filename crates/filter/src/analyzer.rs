@@ -2,7 +2,7 @@
 //!
 //! Every word is indexed as it is written, so these rules only expand queries and measure lengths.
 
-use crate::term_index::{Term, hash_term};
+use crate::term::{Term, hash_term};
 use crate::term_set::TermSet;
 use crate::tokenizer::split_words;
 use rust_stemmers::{Algorithm, Stemmer};

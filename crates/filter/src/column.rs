@@ -3,7 +3,7 @@
 //! Invariant: an offset below `dense.len()` is not in `sparse`. The default value means "absent".
 //! An array that covers the whole segment is never replaced, so readers can share it without a lock.
 
-use crate::segment::SEGMENT_ROW_COUNT;
+use crate::segment_rows::SEGMENT_ROW_COUNT;
 use hashbrown::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, Release};

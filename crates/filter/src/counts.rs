@@ -4,6 +4,7 @@ use crate::document_match::matches_predicate;
 use crate::predicate::{CompiledFilter, Predicate};
 use crate::reader::{IndexReader, find_listed_rows};
 use crate::segment::*;
+use crate::segment_rows::{SEGMENT_ROW_COUNT, get_segment_rows};
 use roaring::RoaringBitmap;
 use vecgraft_model::IndexDefinition;
 

@@ -6,7 +6,7 @@ use crate::field_types::parse_field_key;
 use crate::numeric_index::encode_key;
 use crate::predicate::{CompiledFilter, Predicate};
 use crate::segment::{DocumentFields, get_expiry, visit_terms};
-use crate::term_index::Term;
+use crate::term::Term;
 use crate::term_set::TermSet;
 use crate::tokenizer::visit_words;
 use smallvec::SmallVec;

@@ -7,8 +7,9 @@
 use crate::analyzer::{find_distinct_stem, find_stem_language};
 use crate::counts::ChangedRows;
 use crate::reader::{IndexReader, open_segment};
-use crate::segment::{DocumentFields, get_segment_rows, visit_terms};
-use crate::term_index::{Term, TermBytes, count_heap_bytes, hash_term};
+use crate::segment::{DocumentFields, visit_terms};
+use crate::segment_rows::get_segment_rows;
+use crate::term::{Term, TermBytes, count_heap_bytes, hash_term};
 use crate::term_table::TermEntry;
 use hashbrown::{HashMap, HashSet};
 use std::collections::BTreeMap;

@@ -7,9 +7,9 @@
 use crate::column::Column;
 use crate::posting_table::{Insertion, PostingTable, Removal};
 use crate::postings::Postings;
-use crate::segment::SEGMENT_ROW_COUNT;
+use crate::segment_rows::SEGMENT_ROW_COUNT;
+use crate::term::Term;
 use crate::term_batch::move_repeats;
-use crate::term_index::Term;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use std::sync::atomic::AtomicU16;

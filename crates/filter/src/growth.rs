@@ -3,7 +3,8 @@
 use crate::frequencies::LEVEL_COUNT;
 use crate::postings::MAX_LIST_GROWTH;
 use crate::segment::{FIELD_BYTES, visit_terms};
-use crate::term_index::{TermIndex, count_heap_bytes, hash_term};
+use crate::term::{count_heap_bytes, hash_term};
+use crate::term_index::TermIndex;
 use crate::term_table::TERM_BYTES;
 use crate::vocabulary::VOCABULARY_TERM_BYTES;
 use hashbrown::HashMap;

@@ -2,7 +2,8 @@
 
 use crate::numeric_index::BUILT_BUCKET_LENGTH;
 use crate::predicate::encode_expired_keys;
-use crate::segment::{Segment, VectorOnlyDocument, get_segment_index};
+use crate::segment::{Segment, VectorOnlyDocument};
+use crate::segment_rows::get_segment_index;
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use std::ops::RangeInclusive;

@@ -32,9 +32,11 @@ mod row_check;
 mod rows;
 mod scoring;
 mod segment;
+mod segment_rows;
 mod simplify;
 mod sketch;
 mod sort_bounds;
+mod term;
 mod term_batch;
 mod term_index;
 mod term_set;
@@ -58,10 +60,8 @@ pub use reader::IndexReader;
 pub use row_cache::RowCache;
 pub use rows::append_bitmap;
 pub use scoring::{CandidatePlan, Scorer, SegmentLists};
-pub use segment::{
-    DocumentFields, SEGMENT_ROW_COUNT, Segment, VectorOnlyDocument, get_segment_index,
-    get_segment_rows, visit_terms,
-};
+pub use segment::{DocumentFields, Segment, VectorOnlyDocument, visit_terms};
+pub use segment_rows::{SEGMENT_ROW_COUNT, get_segment_index, get_segment_rows};
 pub use sketch::{EntryLayout, SketchFilter, SketchWriter, Sketches};
 pub use sort_bounds::{BLOCK_ROW_COUNT, BoundOrder, KeyEncoder, SortPrefix, get_block_rows};
 pub use update::{DefaultHoldPolicy, HoldPolicy, RowUpdate, update_filters};

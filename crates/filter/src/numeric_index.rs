@@ -7,7 +7,7 @@
 mod ranges;
 
 use crate::column::Column;
-use crate::segment::SEGMENT_ROW_COUNT;
+use crate::segment_rows::SEGMENT_ROW_COUNT;
 use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;

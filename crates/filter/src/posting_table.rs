@@ -3,7 +3,7 @@
 //! Invariant: no entry has an empty posting list, so memory follows the live terms.
 
 use crate::postings::Postings;
-use crate::term_index::{Term, count_heap_bytes};
+use crate::term::{Term, count_heap_bytes};
 use crate::term_table::TermTable;
 
 pub(crate) enum Insertion {

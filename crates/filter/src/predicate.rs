@@ -9,7 +9,7 @@ use crate::key_ranges::KeyRanges;
 use crate::numeric_index::{ABSENT_KEY, ALL_KEYS, encode_key_range};
 use crate::scoring::ScoredTerms;
 use crate::segment::convert_expiry;
-use crate::term_index::Term;
+use crate::term::Term;
 use crate::term_set::TermSet;
 use crate::text_terms::{is_conjunction, is_punctuation_term};
 use crate::tokenizer::normalize_tag;

@@ -1,7 +1,7 @@
 //! Sets of the rows of one segment, as an evaluation builds them.
 
 use crate::postings::Postings;
-use crate::segment::SEGMENT_ROW_COUNT;
+use crate::segment_rows::SEGMENT_ROW_COUNT;
 use roaring::RoaringBitmap;
 
 /// A larger set is cheaper as a bitmap: Roaring stores it as bits, and a smaller one as sorted arrays.

@@ -9,19 +9,17 @@
 
 use crate::numeric_index::NumericIndex;
 use crate::row_cache::RowCacheReference;
+use crate::segment_rows::SEGMENT_ROW_COUNT;
 use crate::sort_bounds::BlockBounds;
 use crate::term_index::TermIndex;
 use crate::tokenizer::{split_tags, visit_words};
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use roaring::RoaringBitmap;
-use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU16, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use vecgraft_model::FieldDefinition;
 use vecgraft_model::FieldKind;
 
-/// Rows that share `row / SEGMENT_ROW_COUNT` are in one segment.
-pub const SEGMENT_ROW_COUNT: u32 = 1 << 18;
 /// A loop over documents prefetches this many ahead, which covers the latency of memory.
 pub(crate) const PREFETCH_DISTANCE: usize = 8;
 /// The memory of one field of an empty segment.
@@ -32,16 +30,6 @@ pub(crate) const FIELD_BYTES: usize = size_of::<(
     OnceLock<SharedColumn>,
     Mutex<RowCacheReference>,
 )>();
-
-#[inline]
-pub fn get_segment_index(row: u32) -> usize {
-    (row / SEGMENT_ROW_COUNT) as usize
-}
-
-pub fn get_segment_rows(segment_index: usize) -> RangeInclusive<u32> {
-    let first_row = segment_index as u32 * SEGMENT_ROW_COUNT;
-    first_row..=first_row + (SEGMENT_ROW_COUNT - 1)
-}
 
 /// One version of a document.
 pub trait DocumentFields {

@@ -5,8 +5,8 @@
 
 use crate::column::Column;
 use crate::index::FilterIndex;
-use crate::segment::DocumentFields;
-use crate::segment::{FieldIndex, SEGMENT_ROW_COUNT, get_segment_index};
+use crate::segment::{DocumentFields, FieldIndex};
+use crate::segment_rows::{SEGMENT_ROW_COUNT, get_segment_index};
 use std::ops::Range;
 use std::sync::atomic::AtomicU16;
 use vecgraft_model::{FieldKind, IndexDefinition};

@@ -3,7 +3,7 @@
 //! Inserting a batch touches each term's posting list once. Inserting its documents in turn costs
 //! up to four dependent cache misses for each word.
 
-use crate::term_index::{TermBytes, count_heap_bytes, hash_term};
+use crate::term::{TermBytes, count_heap_bytes, hash_term};
 use hashbrown::{DefaultHashBuilder, HashTable};
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -32,9 +32,9 @@ static TOTAL_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// One batch's part of `TOTAL_BYTES`.
 #[derive(Default)]
-struct Charge(usize);
+struct TermBatchCharge(usize);
 
-impl Charge {
+impl TermBatchCharge {
     /// Returns whether all batches together are within their limit.
     fn raise_to(&mut self, byte_count: usize) -> bool {
         let added_bytes = byte_count.saturating_sub(self.0);
@@ -44,7 +44,7 @@ impl Charge {
     }
 }
 
-impl Drop for Charge {
+impl Drop for TermBatchCharge {
     fn drop(&mut self) {
         TOTAL_BYTES.fetch_sub(self.0, Ordering::Relaxed);
     }
@@ -70,7 +70,7 @@ pub(crate) struct TermBatch {
     rows: Buffer<[u32; 2]>,
     /// The heap bytes of `long_terms`.
     heap_bytes: usize,
-    charge: Charge,
+    charge: TermBatchCharge,
 }
 
 /// Returns the offsets of three 4-byte words that cover `length` bytes, for `length` from 4 to 12.

@@ -1,7 +1,7 @@
 //! The tags or words of which a document must have one.
 
 use crate::fingerprint::SEVERAL_TERMS;
-use crate::term_index::Term;
+use crate::term::Term;
 use smallvec::SmallVec;
 
 #[derive(Clone, Debug, Default)]

@@ -7,7 +7,7 @@
 //! That table uses linear probing, because `HashTable` cannot prefetch.
 
 use crate::postings::Postings;
-use crate::term_index::{TermBytes, hash_term};
+use crate::term::{TermBytes, hash_term};
 use vecgraft_memory::{prefetch_bytes, prefetch_cache_line};
 
 const CHUNK_LENGTH: usize = 256;

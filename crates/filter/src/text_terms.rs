@@ -4,7 +4,7 @@ use crate::analyzer::{StopWords, compute_stem, find_stem_language};
 use crate::expansion::Pattern;
 use crate::predicate::{Compiler, Predicate};
 use crate::scoring::Source;
-use crate::term_index::Term;
+use crate::term::Term;
 use crate::tokenizer::split_words;
 use crate::word_order::MAX_WORD_COUNT;
 use bytes::Bytes;

@@ -8,6 +8,7 @@ use crate::analyzer::StopWords;
 use crate::field_types::parse_field_number;
 use crate::index::FilterIndex;
 use crate::segment::*;
+use crate::segment_rows::{SEGMENT_ROW_COUNT, get_segment_index};
 use crate::sort_bounds::{KeyEncoder, SortPrefix};
 use crate::term_index::PostingEdit;
 use crate::word_order::WordHashes;

@@ -1,7 +1,7 @@
 //! Finds the terms of one `TermTable` by their first bytes or by their stem.
 
 use crate::analyzer::find_distinct_stem;
-use crate::term_index::hash_term;
+use crate::term::hash_term;
 use hashbrown::HashTable;
 use vecgraft_model::Language;
 

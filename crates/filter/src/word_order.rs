@@ -5,7 +5,7 @@
 
 use crate::analyzer::StopWords;
 use crate::column::Column;
-use crate::term_index::Term;
+use crate::term::Term;
 use std::sync::atomic::AtomicU64;
 
 /// A longer value has no hashes.

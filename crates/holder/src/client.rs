@@ -48,7 +48,7 @@ struct RankedLink {
 }
 
 /// Links whose tasks run on one runtime.
-struct LinkSet {
+struct RuntimeLinks {
     /// The event loop whose suspended reads use the set. `None` for the set of all other reads.
     thread_id: Option<ThreadId>,
     runtime: Handle,
@@ -56,7 +56,7 @@ struct LinkSet {
     links: Vec<RankedLink>,
 }
 
-impl LinkSet {
+impl RuntimeLinks {
     fn new(thread_id: Option<ThreadId>, runtime: Handle) -> Self {
         let links = Vec::new();
         Self {
@@ -110,14 +110,14 @@ pub struct HolderClient {
     reader_status: SharedStatus,
     /// The shared set, and then one for each event loop that has needed a holder. A loop thus sends
     /// the requests of one turn in one message, and wakes no other thread.
-    link_sets: RwLock<Vec<LinkSet>>,
+    link_sets: RwLock<Vec<RuntimeLinks>>,
     overwriting_index: AtomicU64,
 }
 
 impl HolderClient {
     /// `runtime` runs the links of blocking reads.
     pub fn new(transport: Arc<Transport>, runtime: Handle) -> Self {
-        let link_sets = RwLock::new(vec![LinkSet::new(None, runtime)]);
+        let link_sets = RwLock::new(vec![RuntimeLinks::new(None, runtime)]);
         Self {
             transport,
             reader_status: SharedStatus::default(),
@@ -153,7 +153,7 @@ impl HolderClient {
             .link_sets
             .read()
             .iter()
-            .flat_map(LinkSet::list_connected_links))
+            .flat_map(RuntimeLinks::list_connected_links))
         .count()
     }
 
@@ -167,7 +167,7 @@ impl HolderClient {
         let link_sets = self.link_sets.read();
         let Some(own_set) = link_sets.iter().find(|set| set.thread_id == thread_id) else {
             drop(link_sets);
-            (self.link_sets.write()).push(LinkSet::new(thread_id, Handle::current()));
+            (self.link_sets.write()).push(RuntimeLinks::new(thread_id, Handle::current()));
             return self.choose_link(thread_id, tried_links);
         };
         let now = Instant::now();

@@ -15,7 +15,7 @@ use vecgraft_disk::get_free_bytes;
 pub const SMALL_SEGMENT_BYTES: u64 = 4 << 20;
 
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Reservation {
+pub(crate) struct SpaceReservation {
     /// What the next checkpoint adds, as of `appended_bytes`.
     pub byte_count: u64,
     pub appended_bytes: u64,

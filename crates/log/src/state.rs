@@ -10,7 +10,7 @@ use crate::cache::{EntryCache, OffsetCache};
 use crate::retention::Retention;
 use crate::segment::SegmentId;
 use crate::segment_writer::SegmentWriter;
-use crate::space::Reservation;
+use crate::space::SpaceReservation;
 use crate::status::{Status, StatusFile};
 use crate::{FsyncMode, LogError, LogOptions};
 use parking_lot::{Condvar, Mutex};
@@ -116,7 +116,7 @@ pub(crate) struct Shared {
     pub state: Mutex<State>,
     /// No other lock is taken while this one is held.
     pub failure: Mutex<Option<LogError>>,
-    pub reservation: Mutex<Reservation>,
+    pub reservation: Mutex<SpaceReservation>,
     /// The last result of `is_space_low`.
     pub has_small_segments: AtomicBool,
     pub bounds_sender: watch::Sender<LogBounds>,

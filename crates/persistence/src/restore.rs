@@ -24,7 +24,7 @@ const PROGRESS_CHUNK_INTERVAL: usize = 64;
 /// Twice the largest ordinary chunk. Those with large documents take turns with one buffer.
 const MAX_BUFFERED_BYTES: u64 = 4 << 20;
 
-enum ChunkSource<'a> {
+enum StoredChunk<'a> {
     Section(&'a BlockFile, ChunkLocation),
     /// Opened for each chunk, because there can be more files than descriptors.
     Vectors(&'a Path),
@@ -61,7 +61,7 @@ pub(crate) fn restore_checkpoint(
                 break;
             };
             let result = match source {
-                ChunkSource::Section(_, location) if location.byte_count > MAX_BUFFERED_BYTES => {
+                StoredChunk::Section(_, location) if location.byte_count > MAX_BUFFERED_BYTES => {
                     load_chunk(
                         &loader,
                         *chunk_id,
@@ -153,7 +153,7 @@ fn list_chunks<'a>(
     manifest: &CheckpointManifest,
     section_files: &'a [(Section, BlockFile)],
     vector_files: &'a HashMap<TableId, PathBuf>,
-) -> Vec<(ChunkId, ChunkSource<'a>)> {
+) -> Vec<(ChunkId, StoredChunk<'a>)> {
     let mut sections: Vec<Vec<_>> = Vec::new();
     for (section, file) in section_files {
         let chunks = manifest
@@ -162,7 +162,7 @@ fn list_chunks<'a>(
             .filter(|(id, _)| Section::find(*id) == Some(*section));
         sections.push(
             chunks
-                .map(|&(id, location)| (id, ChunkSource::Section(file, location)))
+                .map(|&(id, location)| (id, StoredChunk::Section(file, location)))
                 .collect(),
         );
     }
@@ -178,7 +178,7 @@ fn list_chunks<'a>(
                 chunk_id,
                 vector_files
                     .get(&table_id)
-                    .map_or(ChunkSource::DroppedTable, |path| ChunkSource::Vectors(path)),
+                    .map_or(StoredChunk::DroppedTable, |path| StoredChunk::Vectors(path)),
             ))
         });
     sections.push(vector_chunks.collect());
@@ -199,22 +199,22 @@ fn list_chunks<'a>(
 fn load_chunk(
     loader: &Loader,
     chunk_id: ChunkId,
-    source: &ChunkSource,
+    source: &StoredChunk,
     manifest: &CheckpointManifest,
     buffer: &mut AlignedBuffer,
 ) -> Result<(), PersistenceError> {
     let upper_bound = manifest.redo_until;
     match source {
-        ChunkSource::Section(file, location) => {
+        StoredChunk::Section(file, location) => {
             loader.load_chunk(chunk_id, upper_bound, location.read_chunk(file, buffer)?)
         }
-        ChunkSource::Vectors(path) => {
+        StoredChunk::Vectors(path) => {
             let file = BlockFile::open(path)?;
             loader.load_vectors(chunk_id, upper_bound, |import| {
                 import.read_saved_bytes(&file)
             })
         }
-        ChunkSource::DroppedTable => loader.load_chunk(chunk_id, upper_bound, &[]),
+        StoredChunk::DroppedTable => loader.load_chunk(chunk_id, upper_bound, &[]),
     }?;
     Ok(())
 }

@@ -12,10 +12,11 @@ use vecgraft_filter::growth::{
     TermCounter, VALUE_BYTES, bound_term_bytes, estimate_segment_bytes, has_terms,
 };
 use vecgraft_graph::count_fine_row_bytes;
-use vecgraft_model::{FieldDefinition, FieldKind, TableId, VectorAlgorithm};
-use vecgraft_state::catalog::{IndexEntry, IndexId};
+use vecgraft_model::{FieldDefinition, FieldKind, VectorAlgorithm};
+use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::decoded_document::DecodedDocument;
 use vecgraft_state::document::Document;
+use vecgraft_state::keyspace::FilterId;
 use vecgraft_state::overlay::Entry;
 use vecgraft_state::payload::{MAX_SLOT_BYTES, MIN_SLOT_BYTES, choose_slot_bytes};
 use vecgraft_state::table::MIN_TABLE_BYTES;
@@ -83,13 +84,6 @@ impl Sub for Charge {
     fn sub(self, other: Self) -> Self {
         self.combine(other, usize::saturating_sub)
     }
-}
-
-/// A filter index: that of a vector field, or that of an index in a stripe.
-#[derive(Clone, Copy, Eq, Hash, PartialEq)]
-enum FilterId {
-    Node(TableId),
-    Slot(IndexId, u32),
 }
 
 /// What several rows of one filter index share, and so pay for once.
@@ -216,7 +210,7 @@ impl BatchPlan<'_> {
                             .is_some()
                     });
                 let location = self.overlay.state.keyspace.layout.locate_key(entry.key);
-                let filter_id = FilterId::Slot(index.id, location.stripe_index);
+                let filter_id = FilterId::Slot(location.stripe_index, index.id);
                 rows.push((filter_id, is_new_member || had_node));
             }
             for row in rows {
@@ -298,7 +292,7 @@ impl BatchPlan<'_> {
                 Some(table) if table.get_slot_count() > 0 => 0,
                 _ => segment_bytes + MIN_TABLE_BYTES as usize,
             },
-            FilterId::Slot(index_id, stripe_index) => {
+            FilterId::Slot(stripe_index, index_id) => {
                 let stripe = &state.keyspace.stripes[stripe_index as usize];
                 segment_bytes * usize::from(stripe.find_slot_filter(index_id).is_none())
             }

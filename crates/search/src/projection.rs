@@ -22,7 +22,7 @@ const MAX_RESPONSE_BYTES: usize = 256 << 20;
 const SAMPLE_BYTES: usize = 256 << 10;
 
 /// Vectors of one table, which are read into the response after the publish lock is released.
-struct DeferredReads {
+struct DeferredVectors {
     table: Arc<Table>,
     node_slots: SmallVec<[SlotIndex; 16]>,
     blanks: SmallVec<[Range<usize>; 16]>,
@@ -47,7 +47,7 @@ struct Column<'a> {
 
 struct HitWriter<'a> {
     response: &'a mut SearchResponse,
-    deferred_reads: SmallVec<[DeferredReads; 1]>,
+    deferred_reads: SmallVec<[DeferredVectors; 1]>,
     charge: ReplyCharge,
 }
 
@@ -252,7 +252,7 @@ impl HitWriter<'_> {
                     .iter()
                     .position(|reads| reads.table.id == table.id);
                 let index = index.unwrap_or_else(|| {
-                    all_reads.push(DeferredReads {
+                    all_reads.push(DeferredVectors {
                         table: table.clone(),
                         node_slots: SmallVec::new(),
                         blanks: SmallVec::new(),

@@ -15,7 +15,7 @@ const MAX_WEIGHT_NS: u64 = INTERVAL.as_nanos() as u64 / 16;
 const TOLERANCE_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-struct Assignment {
+struct LoopAssignment {
     loop_index: usize,
     weight_ns: u64,
 }
@@ -27,7 +27,7 @@ pub async fn balance_connections<B>(server: Arc<Server<B>>) {
         for client in server.clients.list_clients() {
             let weight_ns = client.busy_ns.swap(0, Relaxed).min(MAX_WEIGHT_NS);
             if weight_ns > 0 {
-                assignments.push(Assignment {
+                assignments.push(LoopAssignment {
                     loop_index: client.get_loop_index(),
                     weight_ns,
                 });
@@ -46,7 +46,7 @@ pub async fn balance_connections<B>(server: Arc<Server<B>>) {
 }
 
 /// Moves connections from the heaviest loop to the lightest while that clearly narrows the gap.
-fn balance_assignments(assignments: &mut [Assignment], loop_count: usize) {
+fn balance_assignments(assignments: &mut [LoopAssignment], loop_count: usize) {
     let mut loads = vec![0; loop_count];
     for assignment in &*assignments {
         loads[assignment.loop_index] += assignment.weight_ns;
@@ -80,10 +80,10 @@ fn balance_assignments(assignments: &mut [Assignment], loop_count: usize) {
 mod tests {
     use super::*;
 
-    fn create_assignments(loop_indexes: &[usize], weight_ns: u64) -> Vec<Assignment> {
+    fn create_assignments(loop_indexes: &[usize], weight_ns: u64) -> Vec<LoopAssignment> {
         loop_indexes
             .iter()
-            .map(|&loop_index| Assignment {
+            .map(|&loop_index| LoopAssignment {
                 loop_index,
                 weight_ns,
             })

@@ -15,10 +15,10 @@ use vecgraft_model::MAX_DIMENSION;
 
 /// Finding up to this many names by comparing each with all fields costs less than hashing those.
 const MAX_LINEAR_NAME_COUNT: usize = 16;
-/// A hash with more fields gets a [`FieldIndex`] when a batch edits it repeatedly.
+/// A hash with more fields gets a [`FieldLookup`] when a batch edits it repeatedly.
 const MAX_UNINDEXED_FIELD_COUNT: usize = 128;
 const MIN_COUNTED_BYTES: usize = 256 << 10;
-/// The memory of a field in a list that has just doubled, or in a list and a [`FieldIndex`].
+/// The memory of a field in a list that has just doubled, or in a list and a [`FieldLookup`].
 pub const DECODED_FIELD_BYTES: usize = 2 * size_of::<Field>();
 
 /// Returns the memory that decoding `document` and loading its payload take, or 0 if that is evidently a
@@ -51,12 +51,12 @@ pub struct DecodedDocument<'a> {
     pub fields: SmallVec<[Field<'a>; 4]>,
     /// `fields` lacks its fields until [`Self::load_payload`]. Only an overlay sets it.
     pub payload: Option<DecodedPayload<'a>>,
-    field_index: Option<Box<FieldIndex<'a>>>,
+    field_index: Option<Box<FieldLookup<'a>>>,
 }
 
 /// Makes the cost of a command independent of the number of fields.
 #[derive(Clone, Debug)]
-struct FieldIndex<'a> {
+struct FieldLookup<'a> {
     indexes: HashMap<&'a [u8], usize>,
     sizes: FieldSizes,
 }
@@ -164,7 +164,7 @@ impl<'a> DecodedDocument<'a> {
             && self.fields.len() + name_count > MAX_UNINDEXED_FIELD_COUNT
             && (is_repeated || name_count > MAX_LINEAR_NAME_COUNT)
         {
-            self.field_index = Some(Box::new(FieldIndex {
+            self.field_index = Some(Box::new(FieldLookup {
                 indexes: self.map_names(),
                 sizes: self.get_sizes(),
             }));

@@ -5,7 +5,7 @@
 
 use crate::catalog::Catalog;
 use crate::document::Document;
-use crate::keyspace::KeyHash;
+use crate::keyspace::{FilterId, KeyHash};
 use crate::record::Record;
 use crate::store::{State, Store};
 use smallvec::SmallVec;
@@ -13,8 +13,8 @@ use std::hash::{BuildHasher, RandomState};
 use vecgraft_filter::growth::{TermCounter, bound_term_bytes, has_terms};
 use vecgraft_model::{FieldKind, TableId};
 
-/// An index's filter for a vector field or for a stripe, and the index of a field.
-type TermTableId = (u32, Result<TableId, u32>, usize);
+/// A filter index, and the index of one of its fields.
+type TermTableId = (FilterId, usize);
 
 impl Store {
     /// Returns an estimate of the memory that `records` add, if it exceeds `max_bytes`. What they
@@ -97,9 +97,11 @@ impl State {
                     .any(|own| own.find_node_slot(*table_id).is_some())
             };
             let table_ids = index.table_ids.iter().flatten().copied();
-            let mut filter_ids = SmallVec::<[_; 2]>::from_iter(table_ids.filter(has_node).map(Ok));
+            let mut filter_ids =
+                SmallVec::<[_; 2]>::from_iter(table_ids.filter(has_node).map(FilterId::Node));
             if !index.find_first_table().as_ref().is_some_and(has_node) {
-                filter_ids.push(Err(self.keyspace.layout.locate_hash(hash).stripe_index));
+                let stripe_index = self.keyspace.layout.locate_hash(hash).stripe_index;
+                filter_ids.push(FilterId::Slot(stripe_index, index.id));
             }
             let old_member = stored.filter(|old| old.is_member(index.id));
             for (field_index, field) in index.definition.fields.iter().enumerate() {
@@ -109,7 +111,7 @@ impl State {
                         != Some(text)
                 {
                     for &filter_id in &filter_ids {
-                        visit((index.id.0, filter_id, field_index), &field.kind, text);
+                        visit((filter_id, field_index), &field.kind, text);
                     }
                 }
             }

@@ -74,7 +74,7 @@ impl Table {
             return;
         };
         let (layout, mut writer) = (&CellLayout(members), self.sketches.writer.lock());
-        rows.extend(members.take_placed_nodes());
+        rows.extend(members.take_assigned_nodes());
         if self.sketches.read_sketches(members, |_| {}).is_none() {
             *writer = None;
         }

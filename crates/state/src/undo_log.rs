@@ -142,12 +142,12 @@ pub struct UndoLog {
     /// What vector searches hold of the graphs' histories. It shares `byte_limit`.
     pub(crate) history_bytes: HistoryBytes,
     /// Only `apply` uses it, partly outside the publish lock.
-    retention: Mutex<Retention>,
+    retention: Mutex<RetainedVersions>,
 }
 
 /// Which superseded versions are still held by reads.
 #[derive(Default)]
-struct Retention {
+struct RetainedVersions {
     /// Oldest first.
     versions: VecDeque<RetainedVersion>,
     byte_count: usize,
@@ -164,7 +164,7 @@ struct RetainedVersion {
     released_slots: Vec<VectorReference>,
 }
 
-impl Retention {
+impl RetainedVersions {
     /// Forgets the versions that no read holds, which most often are all, and indexes the others.
     fn update_released_slots(&mut self) {
         let is_freed = |retained: &mut RetainedVersion| retained.version.strong_count() == 0;
@@ -302,7 +302,7 @@ impl UndoLog {
     pub(crate) fn end_list(&mut self) {
         let version = std::mem::take(&mut self.newest_version);
         version.next_step.get_or_init(|| None);
-        *self.retention.get_mut() = Retention::default();
+        *self.retention.get_mut() = RetainedVersions::default();
     }
 
     /// Notes that the graphs have the nodes of all records.

@@ -49,7 +49,7 @@ impl Swarm {
         *self.last_activity_time.lock() = Instant::now();
     }
 
-    fn add_member(self: Arc<Self>, address: &str) -> Membership {
+    fn add_member(self: Arc<Self>, address: &str) -> TrackedMember {
         self.record_activity();
         let mut members = self.members.lock();
         let is_tracked = members.tracked_count < DONOR_RECEIVER_COUNT;
@@ -62,7 +62,7 @@ impl Swarm {
         };
         let member_count = members.list.count_members();
         drop(members);
-        Membership {
+        TrackedMember {
             swarm: self,
             grant,
             member_count,
@@ -98,13 +98,13 @@ impl Swarm {
 }
 
 /// Counts a tracked member until it is dropped.
-pub struct Membership {
+pub struct TrackedMember {
     pub swarm: Arc<Swarm>,
     pub grant: JoinGrant,
     pub member_count: usize,
 }
 
-impl Drop for Membership {
+impl Drop for TrackedMember {
     fn drop(&mut self) {
         if self.grant.introduction.is_tracked {
             let mut members = self.swarm.members.lock();
@@ -150,7 +150,7 @@ impl SwarmRegistry {
         request: JoinRequest,
         store: &Arc<Store>,
         log: &Arc<Log>,
-    ) -> Result<Membership, Refusal> {
+    ) -> Result<TrackedMember, Refusal> {
         let _guard = self.join_lock.lock();
         let swarms = self.swarms.lock().clone();
         let joinable_swarm = swarms.iter().rev().filter_map(Weak::upgrade).find(|swarm| {

@@ -3,6 +3,7 @@
 //!
 //! Invariant: local data is discarded only once a donor has promised a replacement.
 
+use super::diagnostics::report_problem;
 use super::upstream::stream_from_upstream;
 use crate::NodeError;
 use crate::context::Context;
@@ -164,23 +165,4 @@ async fn follow_history(context: &Context, snapshot: Option<&SnapshotStart>) {
             sleep(RECONNECT_DELAY).await;
         }
     }
-}
-
-/// Records `problem` for operators, and logs it unless it is a repetition.
-pub(super) fn report_problem(context: &Context, problem: String) {
-    let previous = context
-        .local
-        .diagnostics
-        .lock()
-        .stream_problem
-        .replace(problem.clone());
-    if previous.as_ref() != Some(&problem) {
-        tracing::warn!("{problem}");
-    }
-}
-
-pub(crate) fn reset_stream(context: &Context) {
-    context.handle_event(Event::StreamAccepted(None));
-    let mut diagnostics = context.local.diagnostics.lock();
-    (diagnostics.upstream, diagnostics.stream_problem) = (None, None);
 }

@@ -1,5 +1,6 @@
 //! The stream of committed log entries from an upstream node to a read replica.
 
+mod diagnostics;
 mod follower;
 mod messages;
 mod receiver;
@@ -7,7 +8,8 @@ mod sender;
 mod slots;
 mod upstream;
 
-pub(crate) use follower::{reset_stream, run_follower};
+pub(crate) use diagnostics::reset_stream;
+pub(crate) use follower::run_follower;
 pub(crate) use receiver::get_resume_index;
 pub(crate) use sender::send_stream;
 pub(crate) use slots::StreamSlots;

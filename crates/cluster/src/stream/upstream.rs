@@ -3,7 +3,7 @@
 //! Invariant: a node has at most one stream, and opens it only to its assigned upstream node. So no
 //! lag or failure can put more streams on a node than the primary has given it.
 
-use super::follower::report_problem;
+use super::diagnostics::report_problem;
 use super::receiver::{Stream, StreamEnd};
 use crate::context::Context;
 use crate::local_state::Event;

@@ -3,16 +3,22 @@
 //! Invariant: writes leave in the order of their submission. Only those of the next full batch are
 //! searched, because a plan must compare each hint with all inserts since its search.
 
-use super::queue::ReplySender;
 use std::collections::VecDeque;
 use std::mem::take;
-use vecgraft_model::{CommandError, DataCommand, Transaction};
-use vecgraft_store::{Maintenance, NeighborHints};
+use std::sync::Arc;
+use tokio::sync::oneshot;
+use vecgraft_model::{CommandError, DataCommand, Transaction, TransactionResult};
+use vecgraft_store::{Maintenance, NeighborHints, ReplyCharge};
 
 pub(super) const MAX_BATCH_TRANSACTION_COUNT: usize = 1024;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// The backlog holds this many full batches, so the planner never waits for clients.
 pub(super) const QUEUED_BATCH_COUNT: usize = 4;
+
+pub(super) type WriteResult = Result<TransactionResult, CommandError>;
+/// The charge of a batch's replies, which ends when all of its `PendingWrite`s are dropped.
+pub(super) type BatchCharge = Option<Arc<ReplyCharge>>;
+pub(super) type ReplySender = oneshot::Sender<(WriteResult, BatchCharge)>;
 
 #[derive(Default)]
 pub(super) struct Batch {

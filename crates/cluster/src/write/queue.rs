@@ -3,7 +3,7 @@
 //! Callers wait for capacity before they submit, so the queue exceeds its limits by at most one
 //! transaction for each caller.
 
-use super::backlog::{Backlog, Batch};
+use super::backlog::{Backlog, Batch, BatchCharge, WriteResult};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use std::pin::Pin;
 use std::sync::Arc;
@@ -11,16 +11,11 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
-use vecgraft_model::{CommandError, LogIndex, Transaction, TransactionResult};
-use vecgraft_store::{Maintenance, NeighborHints, ReplyCharge};
+use vecgraft_model::{CommandError, LogIndex, Transaction};
+use vecgraft_store::{Maintenance, NeighborHints};
 
 /// Another lookahead thread is woken when each awake one has more writes than this waiting.
 const WRITES_PER_LOOKAHEAD_THREAD: usize = 3;
-
-type WriteResult = Result<TransactionResult, CommandError>;
-/// The charge of a batch's replies, which ends when all of its `PendingWrite`s are dropped.
-pub(super) type BatchCharge = Option<Arc<ReplyCharge>>;
-pub(super) type ReplySender = oneshot::Sender<(WriteResult, BatchCharge)>;
 
 /// Resolves once a transaction is committed and searchable here, or has failed.
 pub struct PendingWrite(

@@ -4,7 +4,7 @@
 //! record that its plan saw are committed and have taken effect here.
 
 use super::backlog::Batch;
-use super::queue::BatchCharge;
+use super::backlog::BatchCharge;
 use crate::context::Context;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;

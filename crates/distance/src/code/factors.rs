@@ -11,8 +11,8 @@
 //!          bits  0..17  total norm    a float with 9 mantissa bits, without its sign
 //! ```
 
-use super::CodeLine;
 use super::layout::{CodeLayout, CodeShape, HEAD, TAIL};
+use super::line::{CodeLine, FactorWords};
 use crate::lanes::{divide_or_zero, round_to_integer};
 
 /// The largest residual of a uniform code, in steps: over 12 times the projection's norm.
@@ -44,9 +44,6 @@ pub struct Factors {
     /// The norm of the part of the vector that is outside the quantizer's basis.
     pub residual: f32,
 }
-
-/// The low and the high half of the word that holds the factors.
-pub type FactorWords = [u32; 2];
 
 #[inline(always)]
 pub fn is_mixed([_, high]: FactorWords) -> bool {

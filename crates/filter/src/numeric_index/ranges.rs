@@ -2,7 +2,7 @@
 
 use super::{BUILT_BUCKET_LENGTH, LEAST_KEY, MAX_BUCKET_LENGTH, NumericIndex, OFFSET_BITS};
 use crate::key_ranges::KeyRanges;
-use crate::segment::SEGMENT_ROW_COUNT;
+use crate::segment_rows::SEGMENT_ROW_COUNT;
 use std::ops::RangeInclusive;
 use vecgraft_memory::prefetch_bytes;
 

@@ -3,7 +3,7 @@
 use super::Scorer;
 use crate::analyzer::{find_distinct_stem, find_stem_language};
 use crate::reader::IndexReader;
-use crate::term_index::hash_term;
+use crate::term::hash_term;
 use crate::text_terms::list_text_fields;
 use crate::tokenizer::visit_words;
 use hashbrown::HashMap;

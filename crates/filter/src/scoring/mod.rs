@@ -17,7 +17,7 @@ use crate::document_match::matches_predicate;
 use crate::frequencies::MAX_LENGTH;
 use crate::predicate::{CompiledFilter, Predicate};
 use crate::segment::DocumentFields;
-use crate::term_index::{Term, hash_term};
+use crate::term::{Term, hash_term};
 use crate::text_terms::list_text_fields;
 use crate::tokenizer::visit_words;
 use smallvec::SmallVec;

@@ -5,7 +5,7 @@ use super::{Frequency, Scorer};
 use crate::frequencies::LEVEL_COUNT;
 use crate::reader::{IndexReader, open_segment};
 use crate::row_check::retain_rows;
-use crate::segment::get_segment_index;
+use crate::segment_rows::get_segment_index;
 use crate::term_index::TermIndex;
 use crate::text_terms::list_text_fields;
 use vecgraft_model::ScoreFunction;

@@ -8,7 +8,7 @@ use crate::counts::ChangedRows;
 use crate::evaluation::select_rows;
 use crate::reader::{IndexReader, open_segment};
 use crate::rows::{RowUnion, Rows};
-use crate::segment::get_segment_rows;
+use crate::segment_rows::get_segment_rows;
 use crate::text_terms::list_text_fields;
 use hashbrown::HashMap;
 use roaring::RoaringBitmap;

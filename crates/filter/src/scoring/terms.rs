@@ -1,7 +1,7 @@
 //! The terms of a query that add to a score, as the compiler collects them.
 
 use crate::predicate::Predicate;
-use crate::term_index::Term;
+use crate::term::Term;
 use smallvec::SmallVec;
 use std::ops::Range;
 use vecgraft_model::CommandError;

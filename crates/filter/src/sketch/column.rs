@@ -1,7 +1,7 @@
 //! The sketches of one field.
 
+use super::layout::{EntryLayout, PAGE_ENTRY_COUNT};
 use super::scale::Scale;
-use super::{EntryLayout, PAGE_ENTRY_COUNT};
 use crate::field_reader::FieldReader;
 use crate::index::FilterIndex;
 use std::ops::{Range, RangeInclusive};

@@ -4,10 +4,12 @@
 //! each row. The result includes every match and few other rows. Sketches differ between processes.
 
 mod column;
+mod layout;
 mod scale;
 mod selection;
 mod writer;
 
+pub use layout::EntryLayout;
 pub use selection::SketchFilter;
 pub use writer::SketchWriter;
 
@@ -15,19 +17,8 @@ use column::SketchColumn;
 use std::sync::Arc;
 use vecgraft_model::{FieldKind, IndexDefinition};
 
-/// One for each bit of a `u64`.
-const PAGE_ENTRY_COUNT: usize = u64::BITS as usize;
 /// Later fields have no sketches, because those take memory also for the rows without a value.
 const MAX_COLUMN_COUNT: usize = 16;
-
-/// Gives each row an *entry*, an index into all pages.
-pub trait EntryLayout: Sync {
-    fn get_page_count(&self) -> usize;
-
-    fn find_entry(&self, row: u32) -> Option<usize>;
-
-    fn find_row(&self, entry: usize) -> Option<u32>;
-}
 
 /// The sketches of one filter index. They stay right for each row that keeps its values and its entry.
 #[derive(Clone)]

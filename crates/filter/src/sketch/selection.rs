@@ -2,9 +2,9 @@
 //!
 //! Invariant: the result includes the entry of every match. A term without sketches accepts all entries.
 
-use super::PAGE_ENTRY_COUNT;
 use super::Sketches;
 use super::column::{Page, SketchColumn, summarize_sketches};
+use super::layout::PAGE_ENTRY_COUNT;
 use crate::fingerprint::{NO_TERM, SEVERAL_TERMS};
 use crate::predicate::{CompiledFilter, Predicate};
 use std::ops::RangeInclusive;

@@ -4,8 +4,9 @@
 //! time by one that is filled in steps, beside the updates.
 
 use super::column::SketchColumn;
+use super::layout::{EntryLayout, PAGE_ENTRY_COUNT};
 use super::scale::BIN_COUNT;
-use super::{EntryLayout, PAGE_ENTRY_COUNT, Sketches, list_sketched_fields};
+use super::{Sketches, list_sketched_fields};
 use crate::index::FilterIndex;
 use rayon::prelude::*;
 use std::sync::Arc;

@@ -44,8 +44,8 @@ struct Allocation {
     cells: Vec<CellState>,
     /// The cells whose centroids are outdated.
     due_cells: BTreeSet<CellId>,
-    /// The nodes that have got an entry since the last `take_placed_nodes`, once that has been called.
-    placed_nodes: Option<Vec<u32>>,
+    /// The nodes that have got an entry since the last `take_assigned_nodes`, once that has been called.
+    assigned_nodes: Option<Vec<u32>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -143,8 +143,8 @@ impl CellMembers {
     }
 
     /// Returns the nodes that have got an entry since the last call. The first call returns none.
-    pub fn take_placed_nodes(&self) -> Vec<u32> {
-        (self.lock_allocation().placed_nodes.replace(Vec::new())).unwrap_or_default()
+    pub fn take_assigned_nodes(&self) -> Vec<u32> {
+        (self.lock_allocation().assigned_nodes.replace(Vec::new())).unwrap_or_default()
     }
 
     #[inline(always)]
@@ -343,7 +343,7 @@ impl CellMembers {
         let index = allocation.pages[page].mask.trailing_ones();
         allocation.pages[page].mask |= 1 << index;
         self.store_entry(node, page * PAGE_ENTRY_COUNT + index as usize);
-        (allocation.placed_nodes.iter_mut()).for_each(|nodes| nodes.push(node));
+        (allocation.assigned_nodes.iter_mut()).for_each(|nodes| nodes.push(node));
     }
 
     fn add_page(&self, allocation: &mut Allocation, cell: CellId) -> usize {

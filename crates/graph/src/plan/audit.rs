@@ -6,7 +6,7 @@
 //!
 //! Invariant: like a hint, a finding only proposes a link, and `plan` checks both of its ends.
 
-use super::batch::Batch;
+use super::batch::GraphBatch;
 use super::candidates::CandidateFinder;
 use super::entry_points::list_central_nodes;
 use super::hubs::{HubProbe, HubSearch};
@@ -281,7 +281,7 @@ impl Graph {
 
 /// Chooses a source for each missing link of `findings`: the nearest whose pinned word is empty, or
 /// else any. The sources are distinct.
-pub fn choose_pinned_links(batch: &Batch<'_>, findings: &[Finding]) -> Vec<PinnedLink> {
+pub fn choose_pinned_links(batch: &GraphBatch<'_>, findings: &[Finding]) -> Vec<PinnedLink> {
     let base = batch.base;
     let mut used_sources = HashSet::new();
     let choose_link = |finding: &Finding| {

@@ -7,7 +7,7 @@
 //! to plan does not know what its predecessor left undone, and starts with a backlog.
 
 use super::audit::Finding;
-use super::batch::Batch;
+use super::batch::GraphBatch;
 use super::jobs::{JobQueue, Pace, Task};
 use crate::Graph;
 use crate::header::{Header, Sweep};
@@ -60,7 +60,7 @@ impl Task for AuditTask {
     /// The number of live nodes, and their findings.
     type Output = (usize, Vec<Finding>);
 
-    fn run_task(&self, batch: &Batch<'_>) -> Self::Output {
+    fn run_task(&self, batch: &GraphBatch<'_>) -> Self::Output {
         let is_live = |&node: &u32| batch.is_in_view(node) && batch.graph.rows.is_live(node);
         let nodes = Vec::from_iter(self.nodes.iter().copied().filter(is_live).map(SlotIndex));
         (nodes.len(), batch.graph.audit_nodes(&nodes, batch.vectors))
@@ -115,7 +115,7 @@ impl Audits {
     }
 
     /// Issues the audits that `batch` pays for, and returns the findings of the finished ones.
-    pub fn collect_findings(&mut self, batch: &Batch<'_>) -> Vec<Finding> {
+    pub fn collect_findings(&mut self, batch: &GraphBatch<'_>) -> Vec<Finding> {
         let slot_count = batch.view.header.counts.slot_count;
         if !batch.graph.is_audited(&batch.view.header) {
             *self = Self::default();
@@ -144,7 +144,7 @@ impl Audits {
     }
 
     /// Gives priority to the nodes of the applied deltas, and returns the pace for `batch`.
-    fn queue_due_nodes(&mut self, batch: &Batch<'_>) -> Pace {
+    fn queue_due_nodes(&mut self, batch: &GraphBatch<'_>) -> Pace {
         let (view, old_count) = (batch.view, self.priority_nodes.len());
         let applied_count =
             (self.planned_nodes.len()).saturating_sub(batch.base.pending.get_deltas().len());
@@ -176,7 +176,7 @@ impl Audits {
     }
 
     /// Queues the audits that follow the delta of `batch`, which frees `released_nodes`.
-    pub fn queue_audits(&mut self, batch: &Batch<'_>, released_nodes: &[u32]) {
+    pub fn queue_audits(&mut self, batch: &GraphBatch<'_>, released_nodes: &[u32]) {
         if !batch.graph.is_audited(&batch.view.header) {
             return;
         }

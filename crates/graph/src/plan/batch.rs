@@ -15,7 +15,7 @@ use vecgraft_model::SlotIndex;
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub struct Endpoint {
     pub node: u32,
-    /// Index into [`Batch::inserts`].
+    /// Index into [`GraphBatch::inserts`].
     pub insert_index: Option<u32>,
 }
 
@@ -28,7 +28,7 @@ impl Endpoint {
     }
 }
 
-pub struct Batch<'a> {
+pub struct GraphBatch<'a> {
     pub graph: &'a Graph,
     /// The graph before this batch. Only a traversal reads the rows of `graph` instead.
     pub base: &'a PlannedGraph<'a>,
@@ -50,7 +50,7 @@ pub struct Batch<'a> {
     pub points: NewPoints,
 }
 
-impl<'a> Batch<'a> {
+impl<'a> GraphBatch<'a> {
     pub fn new(
         base: &'a PlannedGraph<'a>,
         request: PlanRequest<'a>,

@@ -1,6 +1,6 @@
 //! Finds the stored nodes that a vector could link to, by a traversal of the applied graph.
 
-use super::batch::{Batch, Endpoint};
+use super::batch::{Endpoint, GraphBatch};
 use super::hubs::{HubProbe, HubSearch};
 use super::new_points::{InsertMark, Signature, compute_signature};
 use super::ties::{SeparatingProbe, is_tie};
@@ -20,7 +20,7 @@ const UNRESOLVED_DIVISOR: usize = 4;
 
 /// An insert continues within this distance margin of its neighbor at this rank, up to this many expansions for each
 /// beam entry. The neighbors that only a long search finds are the links that hard queries need:
-/// see `journal/insert-distance margin.md`.
+/// see `journal/insert-slack.md`.
 const INSERT_DISTANCE_MARGIN: f32 = 0.32;
 const DISTANCE_MARGIN_RANK: usize = 10;
 const EXPANSIONS_PER_BEAM_ENTRY: usize = 3;
@@ -111,12 +111,12 @@ impl CandidateFinder {
     /// Appends candidates for `node` to `output`. They may repeat and may include `node`.
     pub fn find_candidates(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         node: Endpoint,
         vector: &[u8],
         output: &mut Vec<Endpoint>,
     ) -> SearchExtent {
-        let Batch { graph, vectors, .. } = *batch;
+        let GraphBatch { graph, vectors, .. } = *batch;
         // The entry points of `batch.view` may be pending inserts.
         let applied_view = (!batch.base.pending.is_empty()).then(|| graph.view.load_full());
         let view = applied_view.as_deref().unwrap_or(batch.view);

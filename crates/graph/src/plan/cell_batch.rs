@@ -1,12 +1,12 @@
 //! Describes a batch to the planning of cells.
 
-use super::batch::Batch;
+use super::batch::GraphBatch;
 use super::links::LinkChoice;
 use crate::cells::planning::CellBatch;
 use vecgraft_distance::CodeLine;
 
 pub struct LinkedBatch<'a> {
-    pub batch: &'a Batch<'a>,
+    pub batch: &'a GraphBatch<'a>,
     /// Starts with one for each insert, unless the graph is flat.
     pub choices: &'a [LinkChoice<'a>],
 }

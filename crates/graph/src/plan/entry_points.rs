@@ -6,7 +6,7 @@
 //! so the sample includes one if there is any.
 
 use super::audit::Finding;
-use super::batch::{Batch, Endpoint};
+use super::batch::{Endpoint, GraphBatch};
 use super::norm_points::choose_norm_points;
 use crate::graph::{SAMPLED_POINT_COUNT, View};
 use crate::rows::mix_bits;
@@ -20,7 +20,7 @@ const ATTEMPTS_PER_MISSING_POINT: usize = 16;
 const CENTRAL_FRACTION: f32 = 0.5;
 
 /// Returns the new entry points, or `None` if they do not change.
-pub fn plan_entry_points(batch: &Batch<'_>, findings: &[Finding]) -> Option<Vec<u32>> {
+pub fn plan_entry_points(batch: &GraphBatch<'_>, findings: &[Finding]) -> Option<Vec<u32>> {
     let mut points = Vec::new();
     let kept_count = batch.view.header.counts.live_count as usize - batch.deleted_nodes.len();
     if !batch.is_reset {
@@ -51,7 +51,7 @@ pub fn plan_entry_points(batch: &Batch<'_>, findings: &[Finding]) -> Option<Vec<
 
 /// Returns `node` if it stays live, or else the next such node on the ring. The walk ends without a
 /// result at another entry point, so all walks together pass each node at most once.
-fn find_replacement(batch: &Batch<'_>, mut node: u32) -> Option<u32> {
+fn find_replacement(batch: &GraphBatch<'_>, mut node: u32) -> Option<u32> {
     while !batch.is_linkable(node) {
         node = batch.base.get_ring_link(node)?;
         if batch.view.get_sampled_points().contains(&node) {
@@ -62,7 +62,7 @@ fn find_replacement(batch: &Batch<'_>, mut node: u32) -> Option<u32> {
 }
 
 /// Adds random live nodes to `points`, up to `max_count` in all.
-fn refill_sample(batch: &Batch<'_>, max_count: usize, points: &mut Vec<u32>) {
+fn refill_sample(batch: &GraphBatch<'_>, max_count: usize, points: &mut Vec<u32>) {
     let (slot_count, salt) = (
         batch.view.header.counts.slot_count,
         batch.base.get_rows_digest(),
@@ -106,7 +106,11 @@ pub fn list_central_nodes(view: &View, nodes: &[SlotIndex]) -> Vec<u32> {
 }
 
 /// Returns a central node if `points` lack one: an insert, a finding, a former point or its neighbor.
-fn choose_central_point(batch: &Batch<'_>, findings: &[Finding], points: &[u32]) -> Option<u32> {
+fn choose_central_point(
+    batch: &GraphBatch<'_>,
+    findings: &[Finding],
+    points: &[u32],
+) -> Option<u32> {
     let codes = batch.view.codes.as_ref()?;
     let inserts = (0..batch.inserts.len() as u32).map(|index| batch.get_insert(index));
     let get_distance = |endpoint| get_center_distance(batch.get_code(codes, endpoint));

@@ -4,7 +4,7 @@
 //! its nodes, so a hint of any age yields a valid delta.
 
 use super::PlanRequest;
-use super::batch::{Batch, Endpoint};
+use super::batch::{Endpoint, GraphBatch};
 use super::candidates::SearchExtent;
 use super::links::{Link, LinkChoice, WORKSPACE, Workspace};
 use crate::codes::CodeTable;
@@ -49,7 +49,7 @@ impl Graph {
             inserts: &[(PLACEHOLDER_NODE, vector)],
             ..PlanRequest::default()
         };
-        let batch = Batch::new(&base, request, vectors).ok()?;
+        let batch = GraphBatch::new(&base, request, vectors).ok()?;
         if self.config.is_flat() || batch.is_reset {
             return None;
         }
@@ -74,7 +74,7 @@ impl Graph {
 
 impl Workspace {
     /// Returns a hint with all stored candidates of the insert `node`, and leaves those in `neighbors`.
-    pub fn search_candidates(&mut self, batch: &Batch<'_>, node: Endpoint) -> NeighborHint {
+    pub fn search_candidates(&mut self, batch: &GraphBatch<'_>, node: Endpoint) -> NeighborHint {
         self.neighbors.clear();
         let vector = batch.read_vector(node, &mut self.buffer);
         let extent = (self.finder).find_candidates(batch, node, vector, &mut self.neighbors);
@@ -94,7 +94,7 @@ impl Workspace {
     /// Returns the links of the insert `node`, or `None` if `hint` is outdated.
     pub fn complete_hint<'a>(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         node: Endpoint,
         hint: &'a NeighborHint,
     ) -> Option<LinkChoice<'a>> {

@@ -6,7 +6,7 @@
 //! Invariant: an output is only a proposal, and the plan that takes it checks what may have changed.
 
 use super::audit_queue::{AuditState, Audits};
-use super::batch::Batch;
+use super::batch::GraphBatch;
 use super::recoding::Recoding;
 use super::repair::RepairTask;
 use super::{Deadline, PlanRequest};
@@ -25,7 +25,7 @@ pub trait Task: Send + Sync + 'static {
     type Output: Send + Sync;
 
     /// Must not use rayon, because a worker may be waiting for its output.
-    fn run_task(&self, batch: &Batch<'_>) -> Self::Output;
+    fn run_task(&self, batch: &GraphBatch<'_>) -> Self::Output;
 }
 
 pub struct Job<Kind: Task> {
@@ -41,11 +41,11 @@ impl<Kind: Task> Job<Kind> {
 
 trait Runnable: Send + Sync {
     /// Returns once the job has run, on this thread or another.
-    fn run_once(&self, batch: &Batch<'_>);
+    fn run_once(&self, batch: &GraphBatch<'_>);
 }
 
 impl<Kind: Task> Runnable for Job<Kind> {
-    fn run_once(&self, batch: &Batch<'_>) {
+    fn run_once(&self, batch: &GraphBatch<'_>) {
         self.output.get_or_init(|| self.task.run_task(batch));
     }
 }
@@ -58,7 +58,7 @@ impl BackgroundJob {
     pub fn run_job(&self, graph: &Graph, vectors: &dyn VectorSource) {
         if let Some(job) = self.0.upgrade() {
             let base = graph.read_applied();
-            let batch = Batch::new(&base, PlanRequest::default(), vectors);
+            let batch = GraphBatch::new(&base, PlanRequest::default(), vectors);
             job.run_once(&batch.expect("an empty request must be valid"));
         }
     }
@@ -100,7 +100,7 @@ impl<Kind: Task> JobQueue<Kind> {
     /// Issues the due jobs of `create_task`, and removes and returns the oldest that have run.
     pub fn advance_jobs(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         pace: Pace,
         mut create_task: impl FnMut() -> Option<Kind>,
     ) -> Vec<Arc<Job<Kind>>> {
@@ -128,7 +128,7 @@ impl<Kind: Task> JobQueue<Kind> {
     }
 
     /// The threads take jobs in order, so those that have run at `deadline` are a prefix.
-    fn run_jobs(&self, batch: &Batch<'_>, job_count: usize, deadline: Deadline) {
+    fn run_jobs(&self, batch: &GraphBatch<'_>, job_count: usize, deadline: Deadline) {
         let next_index = AtomicUsize::new(0);
         let take_index = || {
             let index = next_index.fetch_add(1, Ordering::Relaxed);

@@ -1,7 +1,7 @@
 //! Chooses the links of each insert.
 
 use super::NeighborHint;
-use super::batch::{Batch, Endpoint};
+use super::batch::{Endpoint, GraphBatch};
 use super::candidates::CandidateFinder;
 use super::new_points::NewPointScan;
 use super::prune::Pruner;
@@ -58,7 +58,7 @@ pub struct LinkChoice<'a> {
 }
 
 /// Returns the index and a hint for each insert that has none.
-pub fn search_missing_hints(batch: &Batch<'_>) -> Vec<(usize, NeighborHint)> {
+pub fn search_missing_hints(batch: &GraphBatch<'_>) -> Vec<(usize, NeighborHint)> {
     let indexes = (0..batch.inserts.len()).filter(|&index| batch.hints[index].is_none());
     let search_hint = |index| {
         let node = batch.get_insert(index as u32);
@@ -75,7 +75,10 @@ pub fn search_missing_hints(batch: &Batch<'_>) -> Vec<(usize, NeighborHint)> {
 }
 
 /// Returns the choice of each insert, in the batch's order. Each must have a hint.
-pub fn choose_insert_links<'a>(batch: &Batch<'a>, are_hints_pruned: bool) -> Vec<LinkChoice<'a>> {
+pub fn choose_insert_links<'a>(
+    batch: &GraphBatch<'a>,
+    are_hints_pruned: bool,
+) -> Vec<LinkChoice<'a>> {
     let choose_links = |index: u32, workspace: &mut Workspace| {
         let (node, hint) = (batch.get_insert(index), batch.hints[index as usize]);
         if let Some(choice) = hint.and_then(|hint| workspace.complete_hint(batch, node, hint)) {
@@ -101,7 +104,7 @@ pub fn choose_insert_links<'a>(batch: &Batch<'a>, are_hints_pruned: bool) -> Vec
 impl Workspace {
     /// Returns the links from `source` to `neighbors`. It prunes each full row of those as if it
     /// were offered the link back alone.
-    pub fn prepare_links(&mut self, batch: &Batch<'_>, source: Endpoint) -> Vec<Link> {
+    pub fn prepare_links(&mut self, batch: &GraphBatch<'_>, source: Endpoint) -> Vec<Link> {
         let mut links = Vec::from_iter(self.neighbors.iter().copied().map(Link::from_target));
         run_vectorized(
             #[inline(always)]
@@ -126,14 +129,14 @@ impl Workspace {
     ///
     /// A beam that is filled by a few tight clusters, such as groups of near-duplicates, yields only
     /// one link for each. Candidates from other clusters then compete too.
-    pub fn prune_repeating_candidates(&mut self, batch: &Batch<'_>, node: Endpoint) {
+    pub fn prune_repeating_candidates(&mut self, batch: &GraphBatch<'_>, node: Endpoint) {
         if self.prune_distinct_candidates(batch, node) && !batch.is_reset {
             self.append_distant_candidates(batch);
             self.prune_distinct_candidates(batch, node);
         }
     }
 
-    fn prune_distinct_candidates(&mut self, batch: &Batch<'_>, node: Endpoint) -> bool {
+    fn prune_distinct_candidates(&mut self, batch: &GraphBatch<'_>, node: Endpoint) -> bool {
         self.neighbors
             .sort_unstable_by_key(|neighbor| neighbor.node);
         self.neighbors.dedup();
@@ -144,7 +147,7 @@ impl Workspace {
 
     /// Appends the entry points, and the links of a few of `neighbors`. Those few are pseudorandom, so
     /// that the members of one group link to different groups.
-    fn append_distant_candidates(&mut self, batch: &Batch<'_>) {
+    fn append_distant_candidates(&mut self, batch: &GraphBatch<'_>) {
         let nodes = self
             .neighbors
             .iter()

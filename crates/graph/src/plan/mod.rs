@@ -42,12 +42,12 @@ use crate::rows::{Edit, FREE, LIVE};
 use crate::source::collect_vectors;
 use crate::{Graph, GraphError, VectorSource};
 use audit_queue::AuditState;
-use batch::Batch;
+use batch::GraphBatch;
 use cell_batch::LinkedBatch;
 use new_points::InsertMark;
 use pending::EditIndex;
 use rayon::prelude::*;
-use row_updates::RowChanges;
+use row_updates::LinkChanges;
 use std::sync::Arc;
 use sweep::SweepStep;
 use vecgraft_model::{SlotIndex, VectorOptions};
@@ -183,7 +183,7 @@ impl Graph {
             "request.pending must allow planning"
         );
         let (view, old_digest) = (&*base.view, base.get_digest());
-        let mut batch = Batch::new(&base, request, vectors)?;
+        let mut batch = GraphBatch::new(&base, request, vectors)?;
         let mut new_hints = Vec::new();
         if !self.config.is_flat() {
             new_hints = links::search_missing_hints(&batch);
@@ -214,7 +214,7 @@ impl Graph {
         }
         let (mut header, released_nodes) = (view.header, step.released_nodes);
         header.sweep = step.next_sweep;
-        let (mut changes, mut entry_points) = (RowChanges::default(), None);
+        let (mut changes, mut entry_points) = (LinkChanges::default(), None);
         let are_hints_pruned = new_hints.len() <= MAX_SERIAL_PRUNING_COUNT;
         if !self.config.is_flat() {
             changes.choices = links::choose_insert_links(&batch, are_hints_pruned);
@@ -319,7 +319,7 @@ impl Graph {
 }
 
 /// Returns the hash of each insert in the replacement table, if there is one.
-fn hash_replacement_codes(batch: &Batch<'_>) -> Vec<u64> {
+fn hash_replacement_codes(batch: &GraphBatch<'_>) -> Vec<u64> {
     let Some(codes) = &batch.view.next_codes else {
         return Vec::new();
     };
@@ -329,7 +329,11 @@ fn hash_replacement_codes(batch: &Batch<'_>) -> Vec<u64> {
 }
 
 /// Returns the nodes whose state changes with their new states, and updates the counts in `header`.
-fn plan_states(batch: &Batch<'_>, released_nodes: &[u32], header: &mut Header) -> Vec<(u32, u8)> {
+fn plan_states(
+    batch: &GraphBatch<'_>,
+    released_nodes: &[u32],
+    header: &mut Header,
+) -> Vec<(u32, u8)> {
     let mut states = Vec::from_iter(batch.points.nodes.iter().map(|&node| (node, LIVE)));
     if !batch.is_reset && !batch.graph.config.is_flat() {
         states.extend((batch.deleted_nodes.iter()).map(|&node| (node, header.get_dead_state())));

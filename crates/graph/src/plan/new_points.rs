@@ -4,7 +4,7 @@
 //! In a bulk load those are thousands, and few are near. Near vectors have overlapping beams, so each
 //! insert has a *signature* of its beam, and only points that share an element of it are measured.
 
-use super::batch::{Batch, Endpoint};
+use super::batch::{Endpoint, GraphBatch};
 use super::candidates::SearchExtent;
 use super::ties::separate_tie;
 use crate::header::Header;
@@ -135,7 +135,7 @@ impl NewPointScan {
     /// Appends the candidates for the insert `node` that its traversal of `extent` could not reach.
     pub fn append_near_points(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         node: Endpoint,
         extent: &SearchExtent,
         output: &mut Vec<Endpoint>,
@@ -167,7 +167,7 @@ impl NewPointScan {
     }
 
     #[inline(always)]
-    fn select_points(&mut self, batch: &Batch<'_>, node: Endpoint, extent: &SearchExtent) {
+    fn select_points(&mut self, batch: &GraphBatch<'_>, node: Endpoint, extent: &SearchExtent) {
         let insert_index = node.insert_index.expect("node must be an insert") as usize;
         let list_missed_points = || {
             (batch.base.pending.list_recent_points())
@@ -200,7 +200,7 @@ impl NewPointScan {
     }
 
     /// Fills `indexes` with the points within the radius of `extent`, and their `distances`.
-    fn measure_points(&mut self, batch: &Batch<'_>, node: Endpoint, extent: &SearchExtent) {
+    fn measure_points(&mut self, batch: &GraphBatch<'_>, node: Endpoint, extent: &SearchExtent) {
         let Self {
             points,
             indexes,

@@ -3,7 +3,7 @@
 //! covers poorly. So each norm band has entry points, however few vectors it holds.
 
 use super::audit::Finding;
-use super::batch::Batch;
+use super::batch::GraphBatch;
 use crate::graph::View;
 use crate::norm_bands::{BAND_SAMPLE_COUNT, compute_norm, compute_sample_rank, read_norms};
 use crate::{Graph, VectorSource};
@@ -87,7 +87,7 @@ impl NormPointTest {
 
 /// Returns the norm points to follow the new `sampled_points`.
 pub fn choose_norm_points(
-    batch: &Batch<'_>,
+    batch: &GraphBatch<'_>,
     findings: &[Finding],
     sampled_points: &[u32],
 ) -> Vec<u32> {

@@ -7,7 +7,7 @@
 //! A vector at the center of the data would occlude all candidates beyond it, although its one row
 //! cannot lead to them. Such a *hub* occludes only its own group: see `RankedPoints::add_neighbor`.
 
-use super::batch::{Batch, Endpoint};
+use super::batch::{Endpoint, GraphBatch};
 use super::ranked_points::RankedPoints;
 use vecgraft_distance::run_vectorized;
 
@@ -39,7 +39,7 @@ impl Pruner {
     /// The nearest comes first. Returns whether many candidates lay in tight clusters away from `node`.
     pub fn prune_candidates(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         node: Endpoint,
         candidates: &mut Vec<Endpoint>,
     ) -> bool {
@@ -57,14 +57,19 @@ impl Pruner {
     }
 
     /// Like `prune_candidates`, for a row that received more links than it can hold.
-    pub fn shrink_row(&mut self, batch: &Batch<'_>, node: Endpoint, links: &mut Vec<Endpoint>) {
+    pub fn shrink_row(
+        &mut self,
+        batch: &GraphBatch<'_>,
+        node: Endpoint,
+        links: &mut Vec<Endpoint>,
+    ) {
         let max_count = batch.graph.config.get_max_degree() - SPARE_WORD_COUNT;
         self.choose_links(batch, node, links, max_count);
     }
 
     fn choose_links(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         node: Endpoint,
         candidates: &mut Vec<Endpoint>,
         max_count: usize,
@@ -89,7 +94,7 @@ impl Pruner {
     #[inline(always)]
     fn run_pass(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         candidates: &[Endpoint],
         occlusion_limit: f32,
         max_count: usize,

@@ -2,7 +2,7 @@
 //! neighbor of lower rank. It measures codes, except among the candidates that they cannot separate
 //! from the node. Those rank first, and are measured by their vectors.
 
-use super::batch::{Batch, Endpoint};
+use super::batch::{Endpoint, GraphBatch};
 use super::ties::{is_tie, separate_tie};
 use crate::codes::CodeTable;
 use crate::search::beam::Candidate;
@@ -48,7 +48,12 @@ pub struct RankedPoints {
 }
 
 impl RankedPoints {
-    pub fn rank_candidates(&mut self, batch: &Batch<'_>, node: Endpoint, candidates: &[Endpoint]) {
+    pub fn rank_candidates(
+        &mut self,
+        batch: &GraphBatch<'_>,
+        node: Endpoint,
+        candidates: &[Endpoint],
+    ) {
         self.exact_indexes.clear();
         (self.unresolved_count, self.has_tie) = (0, false);
         match &batch.view.codes {
@@ -127,7 +132,7 @@ impl RankedPoints {
     #[inline(always)]
     pub fn add_neighbor(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         candidates: &[Endpoint],
         rank: usize,
         occlusion_limits: [f32; 2],
@@ -168,7 +173,7 @@ impl RankedPoints {
     #[inline(always)]
     fn measure_later_points(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         candidates: &[Endpoint],
         rank: usize,
         [min_limit, max_limit]: [f32; 2],
@@ -217,7 +222,7 @@ impl RankedPoints {
     #[inline(never)]
     fn measure_later_vectors(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         candidates: &[Endpoint],
         rank: usize,
         max_occlusion_limit: f32,
@@ -253,7 +258,7 @@ impl RankedPoints {
 
     /// Returns `None` if all candidates are measured by their vectors.
     #[inline(always)]
-    fn find_codes<'a>(&self, batch: &Batch<'a>) -> Option<&'a CodeTable> {
+    fn find_codes<'a>(&self, batch: &GraphBatch<'a>) -> Option<&'a CodeTable> {
         (batch.view.codes.as_deref()).filter(|_| self.exact_indexes.len() < self.order.len())
     }
 
@@ -287,7 +292,7 @@ impl RankedPoints {
 
     /// Lets the hub of `rank` occlude its group, and sorts the later candidates by lifted distance.
     #[inline(never)]
-    fn lift_later_points(&mut self, batch: &Batch<'_>, candidates: &[Endpoint], rank: usize) {
+    fn lift_later_points(&mut self, batch: &GraphBatch<'_>, candidates: &[Endpoint], rank: usize) {
         let (radius, later_ranks) = (self.get_node_distance(rank), rank + 1..self.order.len());
         let minimums = self.neighbor_distances.as_flattened_mut();
         let lift_point = |later_rank: usize| {
@@ -320,7 +325,7 @@ impl RankedPoints {
     }
 
     /// Fills `codes` in the order of the ranks.
-    fn load_codes(&mut self, batch: &Batch<'_>, candidates: &[Endpoint]) {
+    fn load_codes(&mut self, batch: &GraphBatch<'_>, candidates: &[Endpoint]) {
         if let Some(codes) = self.find_codes(batch) {
             self.codes.load_codes(
                 codes.quantizer.get_line_count(),
@@ -334,7 +339,7 @@ impl RankedPoints {
     /// Fills `distances` from codes, and `exact_indexes` with the candidates that they cannot separate.
     fn estimate_distances(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         codes: &CodeTable,
         node: Endpoint,
         candidates: &[Endpoint],
@@ -363,7 +368,12 @@ impl RankedPoints {
     }
 
     /// Fills `vector_bytes`, and replaces the `distances` of `exact_indexes`.
-    fn compute_distances(&mut self, batch: &Batch<'_>, node: Endpoint, candidates: &[Endpoint]) {
+    fn compute_distances(
+        &mut self,
+        batch: &GraphBatch<'_>,
+        node: Endpoint,
+        candidates: &[Endpoint],
+    ) {
         let config = &batch.graph.config;
         let byte_count = config.format.get_byte_count();
         (self.vector_bytes).resize((self.exact_indexes.len() + 1) * byte_count, 0);

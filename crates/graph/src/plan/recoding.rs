@@ -3,7 +3,7 @@
 //!
 //! Invariant: a job's code is used only for a slot whose vector was applied before the job was issued.
 
-use super::batch::{Batch, Endpoint};
+use super::batch::{Endpoint, GraphBatch};
 use super::jobs::{JobQueue, Pace, Task};
 use crate::codes::CodeTable;
 use crate::rows::FREE;
@@ -33,7 +33,7 @@ impl Task for RecodeTask {
     /// The slot bytes of the slots, with zeros for a free one.
     type Output = Vec<u8>;
 
-    fn run_task(&self, batch: &Batch<'_>) -> Vec<u8> {
+    fn run_task(&self, batch: &GraphBatch<'_>) -> Vec<u8> {
         let used_nodes =
             (self.slots.clone()).filter(|&node| batch.base.get_state_byte(node) != FREE);
         let (nodes, slot_bytes) = (
@@ -61,7 +61,7 @@ impl Recoding {
     /// the batch gets zeros.
     pub fn recode_slots(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         codes: &Arc<CodeTable>,
         slots: Range<u32>,
         released_nodes: &[u32],

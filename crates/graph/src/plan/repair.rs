@@ -9,11 +9,11 @@
 //! expiring node, because during a sweep such a link is neither created nor moved to another word.
 
 use super::audit::Finding;
-use super::batch::{Batch, Endpoint};
+use super::batch::{Endpoint, GraphBatch};
 use super::jobs::Task;
 use super::links::{Link, LinkChoice, WORKSPACE, Workspace};
 use super::row_draft::{LinkSet, RowCopy, RowDraft};
-use super::row_updates::RowChanges;
+use super::row_updates::LinkChanges;
 use crate::Graph;
 use crate::codes::is_central;
 use crate::graph::View;
@@ -56,7 +56,7 @@ pub struct Repairs {
 impl Task for RepairTask {
     type Output = Repairs;
 
-    fn run_task(&self, batch: &Batch<'_>) -> Repairs {
+    fn run_task(&self, batch: &GraphBatch<'_>) -> Repairs {
         let mut repairs = Repairs::default();
         let nodes = self
             .slots
@@ -80,7 +80,7 @@ impl Task for RepairTask {
 
 impl Repairs {
     /// Appends the repairs that are still valid for `batch` to `changes`.
-    pub fn append_changes(&self, batch: &Batch<'_>, changes: &mut RowChanges<'_>) {
+    pub fn append_changes(&self, batch: &GraphBatch<'_>, changes: &mut LinkChanges<'_>) {
         let is_stored = |removal: &&LinkRemoval| !batch.inserted_nodes.contains(&removal.node);
         changes
             .removals
@@ -96,7 +96,7 @@ impl Repairs {
         }
     }
 
-    fn repair_row(&mut self, batch: &Batch<'_>, node: u32) {
+    fn repair_row(&mut self, batch: &GraphBatch<'_>, node: u32) {
         let (row, is_live) = (RowCopy::load_row(batch, node), batch.is_linkable(node));
         let column_mask = match is_live {
             true => row.find_links(|target| batch.was_dead(target)),
@@ -121,7 +121,7 @@ impl Repairs {
     /// Appends the new choice of `node`, and returns the links that it loses.
     fn relink_row(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         node: u32,
         row: &RowCopy,
         workspace: &mut Workspace,
@@ -140,7 +140,7 @@ impl Repairs {
 
 /// Returns whether one of the first suspect rows of `findings` lacks many of the links that it should
 /// have. A sparse row alone proves nothing, because data of few dimensions has no others.
-pub fn has_emptied_row(batch: &Batch<'_>, findings: &[Finding]) -> bool {
+pub fn has_emptied_row(batch: &GraphBatch<'_>, findings: &[Finding]) -> bool {
     let nodes = findings.iter().filter_map(|finding| match *finding {
         Finding::SuspectRow(node) if batch.is_linkable(node) => Some(node),
         _ => None,
@@ -176,7 +176,7 @@ pub fn has_central_link(graph: &Graph, view: &View, node: u32) -> bool {
 
 /// Lists live nodes to which `row` was linked through dead ones. A search near the row's node
 /// misses those in other clusters, so without these candidates the links between clusters would become fewer.
-fn list_bridged_nodes(batch: &Batch<'_>, row: &RowCopy) -> impl Iterator<Item = u32> {
+fn list_bridged_nodes(batch: &GraphBatch<'_>, row: &RowCopy) -> impl Iterator<Item = u32> {
     let dead_links = row.find_links(|target| batch.was_dead(target));
     (row.list_targets(dead_links))
         .flat_map(|node| batch.base.list_neighbors(node))
@@ -185,7 +185,7 @@ fn list_bridged_nodes(batch: &Batch<'_>, row: &RowCopy) -> impl Iterator<Item = 
 }
 
 /// Fills the `neighbors` of `workspace` with the links that `node` would choose now.
-fn choose_neighbors(batch: &Batch<'_>, node: u32, row: &RowCopy, workspace: &mut Workspace) {
+fn choose_neighbors(batch: &GraphBatch<'_>, node: u32, row: &RowCopy, workspace: &mut Workspace) {
     // Links back go only to rows that stay live.
     let live_neighbors = row.list_targets(row.find_links(|target| batch.is_linkable(target)));
     workspace.neighbors.clear();

@@ -3,7 +3,7 @@
 //! One delta holds the outcome of a training. The following ones fill a second code table in bounded
 //! steps and then switch to it, so no step takes time in the graph's size.
 
-use super::batch::Batch;
+use super::batch::GraphBatch;
 use super::recoding::Recoding;
 use crate::TrainingOutcome;
 use crate::delta::QuantizerChange;
@@ -32,7 +32,7 @@ pub struct TrainingStep {
 
 /// Updates the training state of `header`, which describes the graph after `batch`.
 pub fn plan_training_step(
-    batch: &Batch<'_>,
+    batch: &GraphBatch<'_>,
     training: Training<'_>,
     released_nodes: &[u32],
     recoding: &mut Recoding,
@@ -69,7 +69,7 @@ pub fn plan_training_step(
 }
 
 /// Counts the inserts that the basis of the current quantizer misses.
-fn count_outside_inserts(batch: &Batch<'_>) -> u32 {
+fn count_outside_inserts(batch: &GraphBatch<'_>) -> u32 {
     let Some(codes) = &batch.view.codes else {
         return 0;
     };

@@ -6,13 +6,13 @@
 //!
 //! Invariant: a slot is on the ring exactly if its ring link is set.
 
-use super::batch::Batch;
+use super::batch::GraphBatch;
 use super::links::LinkChoice;
 use crate::rows::{Edit, FREE, RING_COLUMN};
 use hashbrown::HashMap;
 
 struct RingEditor<'a> {
-    batch: &'a Batch<'a>,
+    batch: &'a GraphBatch<'a>,
     new_links: HashMap<u32, Option<u32>>,
 }
 
@@ -44,7 +44,7 @@ impl RingEditor<'_> {
 
 /// `swept_nodes` may be followed by expiring nodes.
 pub fn plan_ring_edits(
-    batch: &Batch<'_>,
+    batch: &GraphBatch<'_>,
     insert_choices: &[LinkChoice<'_>],
     swept_nodes: &[u32],
 ) -> Vec<Edit> {

@@ -1,6 +1,6 @@
 //! A copy of one row, with the links that it loses and gains. A link that stays keeps its word.
 
-use super::batch::{Batch, Endpoint};
+use super::batch::{Endpoint, GraphBatch};
 use super::prune::Pruner;
 use crate::config::MAX_ROW_WIDTH;
 use crate::rows::{Edit, RING_COLUMN, mix_bits};
@@ -15,7 +15,7 @@ pub struct RowCopy {
 
 impl RowCopy {
     #[inline(always)]
-    pub fn load_row(batch: &Batch<'_>, node: u32) -> Self {
+    pub fn load_row(batch: &GraphBatch<'_>, node: u32) -> Self {
         let (words, width) = (batch.base.load_words(node), batch.graph.config.row_width);
         Self { words, width }
     }
@@ -109,7 +109,7 @@ pub struct RowDraft<'a> {
 
 impl<'a> RowDraft<'a> {
     #[inline(always)]
-    pub fn load_row(batch: &Batch<'_>, node: Endpoint, buffer: &'a mut Vec<Endpoint>) -> Self {
+    pub fn load_row(batch: &GraphBatch<'_>, node: Endpoint, buffer: &'a mut Vec<Endpoint>) -> Self {
         let row = RowCopy::load_row(batch, node.node);
         let used_mask = row.find_used_words();
         buffer.clear();
@@ -136,7 +136,7 @@ impl<'a> RowDraft<'a> {
     }
 
     /// Removes the pinned link unless both of its ends stay live.
-    pub fn check_pinned_link(&mut self, batch: &Batch<'_>) {
+    pub fn check_pinned_link(&mut self, batch: &GraphBatch<'_>) {
         let pinned_mask = self.row.get_pinned_mask();
         let is_outdated = |target| self.node.insert_index.is_some() || !batch.is_linkable(target);
         if self.row.list_targets(pinned_mask).any(is_outdated) {
@@ -146,7 +146,7 @@ impl<'a> RowDraft<'a> {
 
     /// Makes `target` the pinned link, after all other links were added. The link that was pinned
     /// becomes an ordinary one.
-    pub fn pin_link(&mut self, batch: &Batch<'_>, target: u32) {
+    pub fn pin_link(&mut self, batch: &GraphBatch<'_>, target: u32) {
         self.check_pinned_link(batch);
         let pinned_mask = self.row.get_pinned_mask();
         let old_targets = self.row.list_targets(self.kept_mask & pinned_mask);
@@ -201,7 +201,7 @@ impl<'a> RowDraft<'a> {
     #[inline(always)]
     pub fn shrink_row(
         &mut self,
-        batch: &Batch<'_>,
+        batch: &GraphBatch<'_>,
         pruner: &mut Pruner,
         links: &mut Vec<Endpoint>,
     ) {

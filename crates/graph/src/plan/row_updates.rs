@@ -4,7 +4,7 @@
 //! back to the nodes that chose it, and with its ring link and state.
 
 use super::audit::PinnedLink;
-use super::batch::{Batch, Endpoint};
+use super::batch::{Endpoint, GraphBatch};
 use super::links::{Link, LinkChoice, WORKSPACE, Workspace};
 use super::repair::LinkRemoval;
 use super::row_draft::RowDraft;
@@ -35,9 +35,9 @@ enum Reason {
 
 /// A row, a [`Reason`] and an index into the list for that reason, in one integer that sorts so.
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
-struct RowUpdate(u64);
+struct PackedRowUpdate(u64);
 
-impl RowUpdate {
+impl PackedRowUpdate {
     const INDEX_BITS: u32 = 29;
 
     fn new(node: u32, reason: Reason, index: usize) -> Self {
@@ -64,7 +64,7 @@ impl RowUpdate {
 }
 
 #[derive(Default)]
-pub struct RowChanges<'a> {
+pub struct LinkChanges<'a> {
     /// Of distinct nodes, each of whose neighbors is offered a link back.
     pub choices: Vec<LinkChoice<'a>>,
     /// Of distinct nodes that are no inserts.
@@ -99,9 +99,9 @@ pub struct DeltaPart {
     pub digest_change: u64,
 }
 
-impl RowChanges<'_> {
+impl LinkChanges<'_> {
     /// `are_rows_pruned` tells whether the full rows were pruned ahead of the plan.
-    pub fn encode_rows(&self, batch: &Batch<'_>, are_rows_pruned: bool) -> Vec<DeltaPart> {
+    pub fn encode_rows(&self, batch: &GraphBatch<'_>, are_rows_pruned: bool) -> Vec<DeltaPart> {
         let updates = self.list_updates(batch);
         let max_task_count = MAX_TASKS_PER_THREAD * rayon::current_num_threads();
         let task_length = MIN_TASK_UPDATE_COUNTS[usize::from(are_rows_pruned)]
@@ -122,8 +122,8 @@ impl RowChanges<'_> {
     #[inline(always)]
     fn encode_part(
         &self,
-        batch: &Batch<'_>,
-        updates: &[RowUpdate],
+        batch: &GraphBatch<'_>,
+        updates: &[PackedRowUpdate],
         workspace: &mut Workspace,
     ) -> DeltaPart {
         let mut part = DeltaPart::default();
@@ -157,23 +157,31 @@ impl RowChanges<'_> {
         (choice.node, &choice.links[index % MAX_ROW_WIDTH])
     }
 
-    fn list_updates(&self, batch: &Batch<'_>) -> Vec<RowUpdate> {
+    fn list_updates(&self, batch: &GraphBatch<'_>) -> Vec<PackedRowUpdate> {
         let link_count = self.choices.len() * batch.graph.config.row_width;
         let mut updates = Vec::with_capacity(link_count + self.removals.len() + self.edits.len());
         for (index, choice) in self.choices.iter().enumerate() {
-            updates.push(RowUpdate::new(choice.node.node, Reason::OwnChoice, index));
+            updates.push(PackedRowUpdate::new(
+                choice.node.node,
+                Reason::OwnChoice,
+                index,
+            ));
             for (link, index) in choice.links.iter().zip(index * MAX_ROW_WIDTH..) {
-                updates.push(RowUpdate::new(link.target.node, Reason::Backlink, index));
+                updates.push(PackedRowUpdate::new(
+                    link.target.node,
+                    Reason::Backlink,
+                    index,
+                ));
             }
         }
         for (index, removal) in self.removals.iter().enumerate() {
-            updates.push(RowUpdate::new(removal.node, Reason::Removal, index));
+            updates.push(PackedRowUpdate::new(removal.node, Reason::Removal, index));
         }
         for (index, link) in self.pinned_links.iter().enumerate() {
-            updates.push(RowUpdate::new(link.source, Reason::PinnedLink, index));
+            updates.push(PackedRowUpdate::new(link.source, Reason::PinnedLink, index));
         }
         for (index, edit) in self.edits.iter().enumerate() {
-            updates.push(RowUpdate::new(edit.node, Reason::Edit, index));
+            updates.push(PackedRowUpdate::new(edit.node, Reason::Edit, index));
         }
         match updates.len() < MIN_PARALLEL_SORT_LENGTH {
             true => updates.sort_unstable(),
@@ -186,8 +194,8 @@ impl RowChanges<'_> {
     #[inline(always)]
     fn list_row_edits(
         &self,
-        batch: &Batch<'_>,
-        updates: &[RowUpdate],
+        batch: &GraphBatch<'_>,
+        updates: &[PackedRowUpdate],
         workspace: &mut Workspace,
         edits: &mut Vec<Edit>,
     ) {
@@ -203,8 +211,8 @@ impl RowChanges<'_> {
     #[inline(always)]
     fn list_link_edits(
         &self,
-        batch: &Batch<'_>,
-        updates: &[RowUpdate],
+        batch: &GraphBatch<'_>,
+        updates: &[PackedRowUpdate],
         workspace: &mut Workspace,
         edits: &mut Vec<Edit>,
     ) {

@@ -4,7 +4,7 @@
 //! number of rows. So the cost per delete and the fraction of dead slots do not depend on the size.
 
 use super::audit::Finding;
-use super::batch::Batch;
+use super::batch::GraphBatch;
 use super::jobs::{Job, Pace, Queues};
 use super::repair::{RepairTask, has_emptied_row};
 use crate::header::{Header, LinkCheck, Sweep};
@@ -44,7 +44,7 @@ pub struct SweepStep {
     pub next_sweep: Sweep,
 }
 
-pub fn plan_sweep_step(batch: &Batch<'_>, queues: &mut Queues) -> SweepStep {
+pub fn plan_sweep_step(batch: &GraphBatch<'_>, queues: &mut Queues) -> SweepStep {
     let (rows, counts) = (&batch.graph.rows, batch.view.header.counts);
     let (base_row_count, base_release_count) = match batch.is_idle() {
         true => (IDLE_ROW_COUNT, IDLE_RELEASE_COUNT),
@@ -121,7 +121,7 @@ fn find_step_end(rows: &Rows, slots: Range<u32>, mut budget: usize) -> u32 {
 }
 
 /// Begins a sweep in `header`, which describes the graph after a batch, if one is due.
-pub fn begin_due_sweep(batch: &Batch<'_>, findings: &[Finding], header: &mut Header) {
+pub fn begin_due_sweep(batch: &GraphBatch<'_>, findings: &[Finding], header: &mut Header) {
     let (counts, is_idle) = (header.counts, header.sweep == Sweep::Idle);
     if batch.is_reset || is_idle && header.link_check == LinkCheck::Running {
         header.link_check = LinkCheck::Finished;

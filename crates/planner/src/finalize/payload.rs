@@ -34,7 +34,7 @@ enum Part<'d> {
     Stored(Range<usize>),
 }
 
-enum Slot {
+enum PayloadSlot {
     Kept(VectorReference),
     /// Its content, without padding.
     New(Vec<u8>),
@@ -44,7 +44,7 @@ enum Slot {
 #[derive(Default)]
 struct PayloadDraft {
     runs: SmallVec<[Run; 2]>,
-    slots: SmallVec<[Slot; 1]>,
+    slots: SmallVec<[PayloadSlot; 1]>,
     /// The resident fields since the last run.
     resident_count: usize,
     /// The index of the new slot that is being filled.
@@ -90,8 +90,8 @@ pub(super) fn pack_payload(
     }
     drop(parts);
     let slots = SmallVec::<[_; 2]>::from_iter(draft.slots.into_iter().map(|slot| match slot {
-        Slot::Kept(reference) => reference,
-        Slot::New(bytes) => insert_slot(bytes),
+        PayloadSlot::Kept(reference) => reference,
+        PayloadSlot::New(bytes) => insert_slot(bytes),
     }));
     let (mut fields, mut flags) = (document.take_fields(), resident_flags.into_iter());
     fields.retain(|_| flags.next() == Some(true));
@@ -205,7 +205,7 @@ impl PayloadDraft {
                 let (slot, new_index) = &mut old_slots[run.slot_index];
                 if keeps_table(slot.table_id) {
                     let slot_index = *new_index.get_or_insert_with(|| {
-                        draft.slots.push(Slot::Kept(*slot));
+                        draft.slots.push(PayloadSlot::Kept(*slot));
                         draft.slots.len() - 1
                     });
                     let offset = run.range.end - (end - range.start);
@@ -243,10 +243,11 @@ impl PayloadDraft {
         while !bytes.is_empty() {
             let slot_index = *self.open_index.get_or_insert_with(|| {
                 let capacity = choose_slot_bytes(bytes.len() + following_count);
-                self.slots.push(Slot::New(Vec::with_capacity(capacity)));
+                self.slots
+                    .push(PayloadSlot::New(Vec::with_capacity(capacity)));
                 self.slots.len() - 1
             });
-            let Slot::New(content) = &mut self.slots[slot_index] else {
+            let PayloadSlot::New(content) = &mut self.slots[slot_index] else {
                 unreachable!("open_index names a new slot");
             };
             let range = content.len()..MAX_SLOT_BYTES.min(content.len() + bytes.len());
@@ -258,10 +259,10 @@ impl PayloadDraft {
     }
 
     fn is_fragmented(&self, catalog: &Catalog, resident_count: usize) -> bool {
-        let get_slot_bytes = |slot: &Slot| match slot {
-            Slot::Kept(reference) => (catalog.find_table(reference.table_id))
+        let get_slot_bytes = |slot: &PayloadSlot| match slot {
+            PayloadSlot::Kept(reference) => (catalog.find_table(reference.table_id))
                 .map_or(0, |table| table.options.format.get_byte_count()),
-            Slot::New(bytes) => choose_slot_bytes(bytes.len()),
+            PayloadSlot::New(bytes) => choose_slot_bytes(bytes.len()),
         };
         let slot_bytes: usize = self.slots.iter().map(get_slot_bytes).sum();
         let used_bytes: usize = self.runs.iter().map(|run| run.range.len()).sum();

@@ -1,9 +1,9 @@
 //! Parses `FT.AGGREGATE`, `FT.CURSOR`, `FT.TAGVALS` and `FT.PROFILE`.
 
 use super::SessionCommand;
-use super::arguments::{Arguments, create_unsupported_error};
+use super::arguments::{Arguments, create_unsupported_error, strip_sigil};
 use super::expression::parse_expression;
-use super::search::{SearchParser, parse_score_function, strip_sigil};
+use super::search::{SearchParser, parse_score_function};
 use std::time::Duration;
 use vecgraft_model::*;
 

@@ -211,3 +211,8 @@ pub(super) fn create_value_error(
 pub(super) fn create_unsupported_error(feature: impl Display) -> CommandError {
     CommandError::Invalid(format!("{feature} is not supported"))
 }
+
+/// Removes the optional `@` before a field name.
+pub(super) fn strip_sigil(name: &Bytes) -> Bytes {
+    name.slice(usize::from(name.starts_with(b"@"))..)
+}

@@ -1,6 +1,6 @@
 //! Parses the options of `FT.SEARCH`. The query string is parsed by `crate::query`.
 
-use super::arguments::{Arguments, check_unreserved, create_unsupported_error};
+use super::arguments::{Arguments, check_unreserved, create_unsupported_error, strip_sigil};
 use super::create_index::parse_language;
 use super::search_filters::parse_filter_option;
 use crate::query::{Dialect, QueryOptions, parse_query};
@@ -215,9 +215,4 @@ fn parse_sort_order(arguments: &mut Arguments) -> Result<SortOrder, CommandError
         attribute,
         is_descending,
     })
-}
-
-/// Removes the optional `@` before a field name.
-pub(super) fn strip_sigil(name: &Bytes) -> Bytes {
-    name.slice(usize::from(name.starts_with(b"@"))..)
 }

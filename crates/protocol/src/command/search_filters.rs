@@ -1,7 +1,6 @@
 //! Parses the options of `FT.SEARCH` that restrict its query: `INKEYS`, `FILTER` and `GEOFILTER`.
 
-use super::arguments::{Arguments, create_value_error, parse_number};
-use super::search::strip_sigil;
+use super::arguments::{Arguments, create_value_error, parse_number, strip_sigil};
 use crate::query::create_geo_filter;
 use std::ops::Bound;
 use vecgraft_model::{CommandError, Filter};

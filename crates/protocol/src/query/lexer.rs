@@ -1,7 +1,7 @@
 //! Tokens, parameters, size limits and errors of the query language. Every token parser skips
 //! leading space.
 
-use super::{Dialect, QueryOptions};
+use super::options::{Dialect, QueryOptions};
 use crate::RequestLimits;
 use bytes::Bytes;
 use std::borrow::Cow;

@@ -19,32 +19,19 @@ mod expression;
 mod field_terms;
 mod knn;
 mod lexer;
+mod options;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use field_terms::create_geo_filter;
+pub(crate) use options::{Dialect, QueryOptions};
 
 use bytes::Bytes;
 use lexer::{Context, Input, ParseResult, accept_symbol, fail_expecting, skip_space};
-use vecgraft_model::{CommandError, Filter, KnnClause, WordOptions};
+use vecgraft_model::{CommandError, Filter, KnnClause};
 
 /// Bytes of the query that an error message quotes.
 const ERROR_EXCERPT_BYTES: usize = 24;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) enum Dialect {
-    Version1,
-    /// The default. Dialects 3 and 4 have the same grammar.
-    #[default]
-    Version2,
-}
-
-/// The options of a command that apply to its query.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct QueryOptions {
-    pub dialect: Dialect,
-    pub words: WordOptions,
-}
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct ParsedQuery {

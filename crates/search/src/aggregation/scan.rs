@@ -214,7 +214,7 @@ impl Collector for ColumnScan<'_, '_> {
             while let rows @ [_, ..] = &*matches.next_many(&mut buffer) {
                 // A match was a member at the position, so its filter index exists unless it was dropped.
                 let reader = partitions.get_reader(segment_id.partition_index)?;
-                let mut batch = Batch {
+                let mut batch = MatchBatch {
                     search,
                     changes: &mut selection.changes,
                     segment_id,
@@ -232,14 +232,14 @@ impl Collector for ColumnScan<'_, '_> {
 }
 
 /// Ascending matches of one segment.
-struct Batch<'a, 'b> {
+struct MatchBatch<'a, 'b> {
     search: &'a mut Search<'b>,
     changes: &'a mut RowChanges,
     segment_id: SegmentId,
     rows: &'a [u32],
 }
 
-impl Batch<'_, '_> {
+impl MatchBatch<'_, '_> {
     /// Without `filter`, every row of the partition has been removed since the position.
     fn read_column(
         &mut self,

@@ -3,7 +3,7 @@
 //! If the filter is independent of the order, that reads about one block's worth of documents for each
 //! hit, whatever the size of the index.
 
-use super::collector::Collector;
+use super::collector::ShortlistBuilder;
 use crate::order::SortValue;
 use crate::selection::SegmentRows;
 use crate::view::{DOCUMENT_GROUP_SIZE, Partitions, SegmentId};
@@ -45,7 +45,7 @@ fn list_block_indexes(rows: &RoaringBitmap) -> Vec<u32> {
     indexes
 }
 
-impl Collector<'_> {
+impl ShortlistBuilder<'_> {
     /// Without a `value_order`, all of `rows` must have the same value.
     pub fn add_leading_rows(
         &mut self,
@@ -83,7 +83,7 @@ impl Collector<'_> {
 }
 
 struct BlockScan<'a, 'c, 'p> {
-    collector: &'a mut Collector<'c>,
+    collector: &'a mut ShortlistBuilder<'c>,
     partitions: &'a mut Partitions<'p>,
     rows: &'a SegmentRows,
     value_order: Option<BoundOrder>,

@@ -13,7 +13,7 @@ use vecgraft_state::reply_budget::ReplyCharge;
 /// Late matches are discarded once they are `hit_count` divided by this, in constant time for each.
 const SPARE_DIVISOR: usize = 4;
 
-pub(super) struct Collector<'a> {
+pub(super) struct ShortlistBuilder<'a> {
     pub search: &'a Search<'a>,
     pub sort_plan: SortPlan,
     pub hit_count: usize,
@@ -33,7 +33,7 @@ fn create_hit(document_id: DocumentId) -> Hit {
     }
 }
 
-impl<'a> Collector<'a> {
+impl<'a> ShortlistBuilder<'a> {
     pub fn new(
         search: &'a Search<'a>,
         sort_plan: SortPlan,

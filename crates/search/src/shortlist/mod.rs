@@ -11,7 +11,7 @@ use crate::order::{SortColumn, SortKey, SortPlan, SortValue};
 use crate::selection::{Matches, SegmentRows};
 use crate::view::{Partitions, RowAddress};
 use crate::{Hit, Interruption, Search};
-use collector::Collector;
+use collector::ShortlistBuilder;
 use std::borrow::Cow;
 use vecgraft_filter::BoundOrder;
 
@@ -52,7 +52,7 @@ impl Search<'_> {
             let ranks = offset.saturating_sub(end_rank - page_end)..end_rank;
             let page = self.locate_page(partitions, sort_plan, matches, ranks)?;
             let hit_count = end_rank.saturating_sub(page.skipped_rows.count_rows());
-            let mut collector = Collector::new(self, sort_plan, hit_count, page.last_value);
+            let mut collector = ShortlistBuilder::new(self, sort_plan, hit_count, page.last_value);
             collector.add_all_rows(&page.inner_rows)?;
             collector.add_leading_rows(partitions, &page.last_rows, None)?;
             return collector.finish_shortlist(page.skipped_rows, page.first_value);
@@ -62,7 +62,7 @@ impl Search<'_> {
             field_index,
             is_descending,
         };
-        let mut collector = Collector::new(self, sort_plan, end_rank, SortValue::Missing);
+        let mut collector = ShortlistBuilder::new(self, sort_plan, end_rank, SortValue::Missing);
         // The bounds of the blocks ignore case.
         match self.index.definition.fields[field_index]
             .options

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a subscriber gets no event for a change that preceded its subscription.
 
-use super::{SERVICE_NAME, Topology, check_demotion};
+use super::{SERVICE_NAME, SentinelView, check_demotion};
 use crate::server::Server;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -25,7 +25,7 @@ pub struct SentinelEvent {
 pub struct SentinelEvents {
     sender: broadcast::Sender<SentinelEvent>,
     /// The topology after the last event.
-    published_topology: Mutex<Topology>,
+    published_topology: Mutex<SentinelView>,
 }
 
 impl Default for SentinelEvents {
@@ -52,7 +52,7 @@ pub fn subscribe_to_events(server: &Server) -> broadcast::Receiver<SentinelEvent
 
 fn publish_changes(server: &Server) {
     let mut published = server.sentinel_events.published_topology.lock();
-    let mut current = Topology::read(server);
+    let mut current = SentinelView::read(server);
     // An election is announced once, when it has a winner.
     current.primary = current.primary.or_else(|| published.primary.clone());
     current.first_leader = published.first_leader.clone().or(current.first_leader);
@@ -63,7 +63,7 @@ fn publish_changes(server: &Server) {
     *published = current;
 }
 
-impl Topology {
+impl SentinelView {
     /// Lists the events that lead from this topology to `next`.
     fn list_events(&self, next: &Self) -> Vec<SentinelEvent> {
         let format_address = |address: Option<&str>| {
@@ -110,20 +110,20 @@ impl Topology {
 mod tests {
     use super::*;
 
-    fn create_topology(primary: &str, replica: &str) -> Topology {
-        Topology {
+    fn create_topology(primary: &str, replica: &str) -> SentinelView {
+        SentinelView {
             primary: Some(primary.into()),
             ready_replicas: [replica.into()].into(),
-            ..Topology::default()
+            ..SentinelView::default()
         }
     }
 
     #[test]
     fn name_a_leader_that_was_never_seen_as_primary_in_the_switch() {
         for (first_leader, expected) in [("a:1", "vecgraft a 1 b 2"), ("b:2", "vecgraft ? 0 b 2")] {
-            let before = Topology {
+            let before = SentinelView {
                 first_leader: Some(first_leader.into()),
-                ..Topology::default()
+                ..SentinelView::default()
             };
             let events = before.list_events(&create_topology("b:2", "c:3"));
             assert_eq!(events[0].message, expected);

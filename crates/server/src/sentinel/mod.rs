@@ -17,7 +17,7 @@ use vecgraft_transport::split_address;
 const SERVICE_NAME: &str = "vecgraft";
 
 #[derive(Default)]
-struct Topology {
+struct SentinelView {
     /// Only a node that accepts writes: an elected one may still be loading.
     primary: Option<NodeAddress>,
     /// The first leader that this node knew. It can die before this node sees it accept writes.
@@ -28,7 +28,7 @@ struct Topology {
     other_voters: BTreeMap<NodeAddress, bool>,
 }
 
-impl Topology {
+impl SentinelView {
     fn read(server: &Server) -> Self {
         let own_status = server.node.get_status();
         let mut topology = Self::default();
@@ -100,7 +100,7 @@ pub fn answer_query(
             ))),
         };
     }
-    let topology = Topology::read(server);
+    let topology = SentinelView::read(server);
     Ok(match query {
         SentinelQuery::Masters => {
             Reply::Array(topology.build_primary_entry().into_iter().collect())

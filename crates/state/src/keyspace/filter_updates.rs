@@ -8,8 +8,9 @@ use std::sync::Arc;
 use vecgraft_filter::{FilterIndex, HoldPolicy, RowUpdate, update_filters};
 use vecgraft_model::TableId;
 
-#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
-pub(crate) enum FilterId {
+/// A filter index: that of a vector field, or that of an index in a stripe.
+#[derive(Clone, Copy, Eq, Hash, Ord, PartialEq, PartialOrd)]
+pub enum FilterId {
     Node(TableId),
     /// With the index of a stripe.
     Slot(u32, IndexId),

@@ -13,7 +13,8 @@ mod slot_filters;
 mod stripe;
 
 pub use document_table::prefetch_lookups;
-pub(crate) use filter_updates::{FilterId, RowChange, list_node_rows};
+pub use filter_updates::FilterId;
+pub(crate) use filter_updates::{RowChange, list_node_rows};
 pub use layout::*;
 pub(crate) use net_changes::{NetChange, NetChanges};
 pub use node_filters::{NodeFilters, RowLists, SegmentId};

@@ -33,8 +33,8 @@ fn expire_key(key: &str) -> WriteCommand {
     }
 }
 
-fn set_room(primary: &mut Primary, room_bytes: usize) {
-    primary.store.options.memory_limit_bytes = primary.store.get_used_bytes() + room_bytes as u64;
+fn set_free_bytes(primary: &mut Primary, free_bytes: usize) {
+    primary.store.options.memory_limit_bytes = primary.store.get_used_bytes() + free_bytes as u64;
 }
 
 fn set_free_memory(primary: &mut Primary, free_memory_bytes: u64) {
@@ -68,7 +68,7 @@ fn create_primary_with_vectors() -> Primary {
 
 /// Returns the number of documents that the index `second` has when its backfill pauses.
 fn pause_backfill(primary: &mut Primary) -> u64 {
-    set_room(primary, 4 * MIB);
+    set_free_bytes(primary, 4 * MIB);
     primary.write_one(create_flat_index("second"));
     primary.finish_background_work();
     let info = get_index_info(&primary.store, "second");
@@ -126,7 +126,7 @@ fn free_the_vectors_of_a_dropped_index_at_the_limit_and_while_growth_is_paused()
 #[test]
 fn recreate_an_index_that_takes_most_of_the_memory() {
     let mut primary = create_primary_with_vectors();
-    set_room(&mut primary, 8 * MIB);
+    set_free_bytes(&mut primary, 8 * MIB);
     primary.write_all([drop_index("first", false), create_flat_index("first")]);
     primary.finish_background_work();
     let info = get_index_info(&primary.store, "first");
@@ -209,7 +209,7 @@ fn charge_a_text_for_its_distinct_terms_in_each_index() {
     const WORD_COUNT: usize = 400_000;
     let mut primary = Primary::new(1);
     primary.write_all(["a", "b", "c", "d"].map(create_text_index));
-    set_room(&mut primary, MIB);
+    set_free_bytes(&mut primary, MIB);
     let reply = primary.write_one(set_field("t:1", "t", format_words(0..WORD_COUNT)));
     assert_error_contains(reply, "OOM the write adds");
     assert_eq!(primary.store.get_key_count(), 0);
@@ -242,7 +242,7 @@ fn pause_a_backfill_at_a_document_whose_terms_do_not_fit() {
     let mut primary = Primary::new(1);
     primary.write_one(set_field("t:large", "t", format_words(0..400_000)));
     primary.write_one(set_field("t:small", "t", "word"));
-    set_room(&mut primary, MIB);
+    set_free_bytes(&mut primary, MIB);
     let indexes = ["a", "b", "c", "d"].map(|name| DataCommand::Write(create_text_index(name)));
     primary.run_batch(&[indexes.to_vec()], &[]);
     primary.finish_background_work();
@@ -265,7 +265,7 @@ fn add_no_more_than_one_batch_beyond_the_limit_while_terms_accumulate() {
     let definition = create_definition("i", "t:", vec![("t", FieldKind::Text), ("v", kind)]);
     primary.write_one(WriteCommand::CreateIndex(definition.into()));
     // A table of whole entries would double from 25 to 50 MiB.
-    set_room(&mut primary, 34 * MIB);
+    set_free_bytes(&mut primary, 34 * MIB);
     let create_write = |number: usize| WriteCommand::HashSet {
         key: to_bytes(format!("t:{number}")),
         fields: vec![

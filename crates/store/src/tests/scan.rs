@@ -35,7 +35,7 @@ fn scan_page(store: &Store, cursor: u64, pattern: &str) -> (u64, Vec<Bytes>) {
 }
 
 #[test]
-fn return_every_lasting_key_once_across_growth_and_nodes() {
+fn return_every_undeleted_key_once_across_growth_and_nodes() {
     let mut primary = Primary::new(1);
     let followers = [create_store(7), create_store(1024)];
     primary.write_all((0..3000).map(set_point));

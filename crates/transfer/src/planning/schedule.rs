@@ -26,7 +26,7 @@ const PROPAGATION_CHUNK_COUNT: u32 = 128;
 const LOST_CHUNK_SAMPLE_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Default)]
-struct ChunkState {
+struct ScheduledChunk {
     is_urgent: bool,
     is_loaded: bool,
     request_count: u8,
@@ -34,7 +34,7 @@ struct ChunkState {
     relay_count: u8,
 }
 
-impl ChunkState {
+impl ScheduledChunk {
     fn is_unrequested(self) -> bool {
         !self.is_loaded && self.request_count == 0
     }
@@ -53,7 +53,7 @@ struct Request {
 }
 
 pub struct Schedule {
-    chunks: Vec<ChunkState>,
+    chunks: Vec<ScheduledChunk>,
     loaded_indexes: Vec<u32>,
     unrequested_indexes: BTreeSet<u32>,
     /// Those of `unrequested_indexes` that no connected relay holds.
@@ -67,9 +67,9 @@ pub struct Schedule {
 impl Schedule {
     /// `urgency_flags` has one entry per chunk, in transfer order.
     pub fn new(urgency_flags: impl Iterator<Item = bool>, seed: u64) -> Self {
-        let chunks = Vec::from_iter(urgency_flags.map(|is_urgent| ChunkState {
+        let chunks = Vec::from_iter(urgency_flags.map(|is_urgent| ScheduledChunk {
             is_urgent,
-            ..ChunkState::default()
+            ..ScheduledChunk::default()
         }));
         let indexes = BTreeSet::from_iter(0..chunks.len() as u32);
         Self {

@@ -46,7 +46,7 @@ enum Outcome {
 
 /// A handover waits while any connection holds a write permit.
 #[derive(Clone, Copy, Default, PartialEq)]
-enum WritePermit {
+enum PermitState {
     #[default]
     Released,
     Held,
@@ -65,7 +65,7 @@ enum WritePermit {
 #[derive(Default)]
 pub struct Pipeline {
     outcome: Outcome,
-    permit: WritePermit,
+    permit: PermitState,
     /// A further piece is expected until this time.
     piece_deadline: Option<Instant>,
     drain_deadline: Option<Instant>,
@@ -99,11 +99,11 @@ impl Pipeline {
             !self.holds_write_permit(),
             "a connection holds one write permit"
         );
-        self.permit = WritePermit::Held;
+        self.permit = PermitState::Held;
     }
 
     pub fn release_write_permit(&mut self) {
-        self.permit = WritePermit::Released;
+        self.permit = PermitState::Released;
     }
 
     /// The errors of later writes that were refused meanwhile have not been encoded yet.
@@ -142,15 +142,15 @@ impl Pipeline {
     }
 
     pub fn holds_write_permit(&self) -> bool {
-        !matches!(self.permit, WritePermit::Released)
+        !matches!(self.permit, PermitState::Released)
     }
 
     pub fn is_collecting_input(&self) -> bool {
-        matches!(self.permit, WritePermit::Collecting { .. })
+        matches!(self.permit, PermitState::Collecting { .. })
     }
 
     pub fn has_last_input(&self) -> bool {
-        matches!(self.permit, WritePermit::Finishing { .. })
+        matches!(self.permit, PermitState::Finishing { .. })
     }
 
     pub fn must_close(&self, close_request: CloseRequest) -> bool {
@@ -237,19 +237,19 @@ impl Pipeline {
     ) -> Option<Action> {
         let (buffers, is_draining) = (&status.buffers, status.close_request == CloseRequest::Drain);
         let has_pending_writes = buffers.pending_write_count > 0;
-        if self.permit == WritePermit::Held && (is_draining || status.is_handover_pending) {
+        if self.permit == PermitState::Held && (is_draining || status.is_handover_pending) {
             self.permit = match has_pending_writes || self.has_applied_write() {
-                true => WritePermit::Collecting {
+                true => PermitState::Collecting {
                     start_time: now,
                     idle_timeout: INPUT_IDLE_TIMEOUT,
                 },
-                false => WritePermit::Released,
+                false => PermitState::Released,
             };
         }
         if let Some(action) = self.collect_last_input(status, flow, now) {
             return Some(action);
         }
-        let (WritePermit::Finishing { is_cut }, 0) = (self.permit, buffers.read_ahead_bytes) else {
+        let (PermitState::Finishing { is_cut }, 0) = (self.permit, buffers.read_ahead_bytes) else {
             return None;
         };
         if has_pending_writes {
@@ -272,7 +272,7 @@ impl Pipeline {
         flow: &FlowControl,
         now: Instant,
     ) -> Option<Action> {
-        let WritePermit::Collecting {
+        let PermitState::Collecting {
             start_time,
             idle_timeout,
         } = &mut self.permit
@@ -288,7 +288,7 @@ impl Pipeline {
         let is_complete = flow.has_read_all_input || (status.is_socket_empty && now >= deadline);
         let lacks_budget = status.budget.is_low && !status.budget.has_read_ahead_capacity;
         if is_complete || lacks_budget || progress_time > *start_time + timeout {
-            self.permit = WritePermit::Finishing {
+            self.permit = PermitState::Finishing {
                 is_cut: !is_complete,
             };
             return None;
