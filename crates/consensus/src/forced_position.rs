@@ -26,6 +26,10 @@ pub fn compute_skipped_positions(
         true => known_position.0 + SLOW_CLOCK_GAP + random_bits % SLOW_CLOCK_GAP,
         false => clock_position.max(known_position.0 + MIN_FORCED_POSITION_GAP),
     };
+    debug_assert!(
+        end > known_position.0,
+        "end {end} must exceed known_position {known_position:?}"
+    );
     Position(own_position.0 + 1)..Position(end)
 }
 

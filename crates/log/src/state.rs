@@ -129,6 +129,13 @@ pub(crate) struct Shared {
 impl Shared {
     /// Shows `state.bounds` to watchers and wakes the threads that wait for the change.
     pub fn publish_bounds(&self, state: &State) {
+        let bounds = state.bounds;
+        debug_assert!(!state.segments.is_empty(), "segments must not be empty");
+        debug_assert!(
+            bounds.synced_index.max(bounds.commit_index) <= bounds.last_index
+                && bounds.first_index <= bounds.last_index + 1,
+            "an index of {bounds:?} is beyond last_index"
+        );
         let old_bounds = self.bounds_sender.send_replace(state.bounds);
         if old_bounds.commit_index != state.bounds.commit_index {
             self.commit_advanced.notify_all();

@@ -35,6 +35,10 @@ pub fn pack_chunk(chunk: &mut Vec<u8>) {
         chunk[packed_bytes] = bit_count;
         packed_bytes += 1 + packer.compress(&words, &mut chunk[packed_bytes + 1..], bit_count);
     }
+    debug_assert!(
+        bit_counts.is_empty() || packed_bytes < bit_counts.len() * BLOCK_BYTES,
+        "packed_bytes {packed_bytes} must be below the size of the blocks"
+    );
     chunk.drain(packed_bytes..bit_counts.len() * BLOCK_BYTES);
 }
 
