@@ -15,7 +15,7 @@ bounds the ratio by construction.
 Dirtiness is tracked per 4 KiB block, not per slot. A slot bitmap would understate the cost by 8
 times for 512-byte vectors, and writing whole blocks from memory needs no read.
 
-The first factor was 2 checkpoint bytes per log byte. On paper, at the customer's size, a scattered
+The first factor was 2 checkpoint bytes per log byte. On paper, at 300M × 768, a scattered
 vector dirties about 1.6 bytes per log byte, so the log would grow to 250 GB between checkpoints. A
 factor of 2.5 gives 110 GB and still stays under 4 in all. Both figures are computed, not measured.
 Measured at 200,000 to 300,000 × 768 over 120 s: 2.7–2.9 bytes per log byte.

@@ -67,7 +67,7 @@ All have one cause: an address, a flag or a timely answer stood for an identity.
 
 ## What `INIT` accepted at first
 
-An independent tester (a model) found three cases. None deleted data.
+An independent check found three cases. None deleted data.
 
 | Case | Effect | Fix |
 |---|---|---|

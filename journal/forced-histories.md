@@ -60,7 +60,7 @@ sibling with the higher positions answered without the write.
 - **Chosen:** the header records the range that the force has skipped, beyond the 2^20 positions that a lost primary may have used, and `MIN` refuses a position in it. A position above this history's waits as before. Only one
   within the range that this history has really used goes unnoticed. With a slow clock, the gap now has 32 random bits; before, two such siblings started at the same position.
 
-An independent tester (a model) found that a read which was already waiting passed the check, because the ranges were copied from the log every 50 ms. A read now reloads them whenever the applied position has moved by 2^20.
+An independent check found that a read which was already waiting passed the check, because the ranges were copied from the log every 50 ms. A read now reloads them whenever the applied position has moved by 2^20.
 
 ## Planted defects
 

@@ -96,7 +96,7 @@ toward the query, so that the target's code need not be read. Counted only, with
 
 The last two rows include the longer link rows. They would probably reach twice SymphonyQG, which spends
 1,375 bytes a vector on the same idea. They were not built: they break the memory target, lengthen
-time-to-serve, which matters most, and the free variant gains nothing at the customer's size.
+time-to-serve, which matters most, and the free variant gains nothing at 300M × 768.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # Bug 1: a stale voter led after a restart of all
 
-**Found by** an independent tester (a model), history part.
+**Found by** an independent check (history).
 
 **How it showed.** Of the voters A, B and C, C was down while B was replaced by D. After a restart of all, with A's disk
 empty, C led A and the read replica at B's address, and 100 acknowledged writes were gone. With A replaced too, it took

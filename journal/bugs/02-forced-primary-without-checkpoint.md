@@ -1,6 +1,6 @@
 # A forced primary lost everything at a clean restart
 
-**Found by** an independent tester (a model) of consensus, and one of the operator's tools.
+**Found by** an independent check of consensus, and one of the operator's tools.
 
 **How it showed.** A replica that had just synced got `FAILOVER FORCE`, acknowledged writes, and was
 restarted. It had no checkpoint, and its log began at the snapshot. A replica without `--data-dir`

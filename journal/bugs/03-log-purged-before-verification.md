@@ -1,6 +1,6 @@
 # A lone primary purged the log that would have repaired its checkpoint
 
-**Found by** an independent tester (a model) of the operator's tools, and one that followed up leads.
+**Found by** an independent check of the operator's tools, and one that followed up leads.
 
 **How it showed.** With one flipped bit in a vector file, a node whose log had never been purged lost
 its first segment during the start, during the replay, or after the replay had removed the checkpoint.

@@ -1,6 +1,6 @@
 # `voter_state:voting` appeared before the data were loaded
 
-**Found by** an independent tester (a model) of consensus.
+**Found by** an independent check of consensus.
 
 **How it showed.** A rolling restart that waited for `voting` stopped writes for the load time. Bad
 disks, one after another, lost all data, since each fault seemed over before the damage was found.

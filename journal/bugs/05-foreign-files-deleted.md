@@ -1,6 +1,6 @@
 # A start deleted files that no node had written
 
-**Found by** an independent tester (a model) of the operator's tools, and one that followed up leads.
+**Found by** an independent check of the operator's tools, and one that followed up leads.
 
 **How it showed.** `--data-dir /data` in place of `/data/vectors` deleted the real data directory.
 Foreign files in `checkpoint/` went with the first checkpoint. After `lock` was removed, a second

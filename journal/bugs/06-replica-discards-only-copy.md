@@ -1,6 +1,6 @@
 # A replica without a store replaced the only copy with an empty snapshot
 
-**Found by** an independent tester (a model) that followed up leads.
+**Found by** an independent check that followed up leads.
 
 **How it showed.** A replica had stopped at its memory limit, or had once failed to open its
 checkpoint. Its primary returned with an empty disk, and the replica synced from it.

@@ -1,6 +1,6 @@
 # Bug 7: a backup in a used directory passed for the original cluster
 
-**Found by** an independent tester (a model), operator part.
+**Found by** an independent check (operator).
 
 **How it showed.** A backup was copied into a directory on which a node had been started once. That node joined the
 original cluster and replayed the `FLUSHALL` that the restore was to undo. After `FAILOVER FORCE` it overwrote the original.

@@ -1,6 +1,6 @@
 # Bug 8: a restored cluster kept the original's lineage
 
-**Found by** two independent testers (models), operator and leads parts.
+**Found by** two independent checks (operator and leads).
 
 **How it showed.** A replica of the original cluster followed a restored node at one of its seed addresses, and was erased
 by a `FAILOVER FORCE` in the restored cluster.

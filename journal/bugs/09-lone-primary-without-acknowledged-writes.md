@@ -1,6 +1,6 @@
 # A lone primary served without acknowledged writes
 
-**Found by** independent testers (models) of consensus and of the operator's tools, and an earlier review.
+**Found by** independent checks of consensus and of the operator's tools, and an earlier review.
 
 **How it showed, and why.**
 

@@ -1,6 +1,6 @@
 # Bug 10: the first voters of a grown cluster formed a second one
 
-**Found by** two independent testers (models), history and consensus parts. The case of a lone first node was known.
+**Found by** two independent checks (history and consensus). The case of a lone first node was known.
 
 **How it showed.** Two voters grew to five. The first two returned with empty disks, or with disks from before the growth,
 formed a group of their own and acknowledged writes, for good.

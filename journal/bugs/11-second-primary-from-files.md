@@ -1,6 +1,6 @@
 # Bug 11: a missing state or a copied directory gave a second primary
 
-**Found by** two independent testers (models), leads and operator parts.
+**Found by** two independent checks (leads and operator).
 
 **How it showed.** The first node of a grown cluster lost `consensus.state` and led alone. A copy of a promoted primary's
 directory led although it was started with `--replica-of`.
@@ -10,7 +10,7 @@ when its address changed, and a copy cannot be told from a move.
 
 **Fix.** A missing state beside `lock` is damage, and is recreated from the log.
 
-The special case was first deleted. A tester then showed that a recreated container needs it: a promoted primary gets a new
+The special case was first deleted. A check then showed that a recreated container needs it: a promoted primary gets a new
 address and its old flags. It now applies only if `--replica-of` is unchanged and no primary answers at the old address.
 That still took a copy for a move while the original was down.
 

@@ -1,6 +1,6 @@
 # `BACKUP` confirmed an unusable backup in a shared directory
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** `backups/` of two nodes led to one volume. Of two simultaneous backups, a confirmed
 one lacked files.

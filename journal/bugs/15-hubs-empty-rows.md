@@ -1,6 +1,6 @@
 # Placeholder vectors emptied the rows of all others
 
-Found by an independent tester (a model), whose part was recall.
+Found by an independent check, of recall.
 
 ## How it showed
 

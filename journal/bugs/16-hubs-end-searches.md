@@ -1,6 +1,6 @@
 # A beam full of equal vectors ended a search
 
-Found by an independent tester (a model), whose part was recall.
+Found by an independent check, of recall.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `measured_recall` claimed what clients did not get
 
-Found by an independent tester (a model), whose part was recall.
+Found by an independent check, of recall.
 
 With [placeholders](16-hubs-end-searches.md), clients got a recall of 0.05 to 0.37 while `FT.INFO` said 0.99.
 

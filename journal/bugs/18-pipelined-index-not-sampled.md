@@ -1,6 +1,6 @@
 # Bug 18: an index that came late in a pipeline was never sampled
 
-**Found by** an independent tester (a model) that tested recall.
+**Found by** an independent check that tested recall.
 
 **How it showed.** A client sent 20 searches of one index and then one of another, 40 times per second. The second index stayed at
 recall 0.38, and reported the recall of its stored vectors.

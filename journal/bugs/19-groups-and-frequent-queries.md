@@ -1,6 +1,6 @@
 # Bug 19: a hard group, and frequent queries, did not raise the effort
 
-**Found by** an independent tester (a model) that tested recall.
+**Found by** an independent check that tested recall.
 
 **How it showed.** On a catalog of near-duplicates, a group with 5% of the traffic and three times the usual distance stayed at recall
 0.83. Traffic in which 16 queries made half of the searches stayed at 0.85, while `measured_recall` said 0.99.

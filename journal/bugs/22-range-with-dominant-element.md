@@ -1,6 +1,6 @@
 # A range lost matches when one element dominated
 
-Found by an independent tester (a model), whose part was recall.
+Found by an independent check, of recall.
 
 Under `IP`, with a first element of 20 times the norm of the others, `VECTOR_RANGE` lost 10% of its matches.
 

@@ -1,6 +1,6 @@
 # Bug 24: an index below 512 KiB was not searched exactly
 
-**Found by** an independent tester (a model) that tested the commands' semantics.
+**Found by** an independent check that tested the commands' semantics.
 
 **How it showed.** On 10,000 `FLOAT16` vectors of 24 dimensions (469 KiB), some default searches differed from the exact ones.
 

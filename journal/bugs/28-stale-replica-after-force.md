@@ -1,6 +1,6 @@
 # A node served an abandoned history with `lag_ms:0`
 
-**Found by** an independent tester (a model) of consensus.
+**Found by** an independent check of consensus.
 
 **How it showed.** An old voter had more log entries than the forced node, but none with a position.
 After the force it served its old state as current, until the new log was as long.

@@ -1,6 +1,6 @@
 # A later forced history started below an earlier one
 
-**Found by** an independent tester (a model) that followed up leads.
+**Found by** an independent check that followed up leads.
 
 **How it showed.** Two replicas were forced one after the other. The second's positions were not above
 the first's, so `WITHPOSITION MIN` returned the first's data on a node that had followed it. It took a
@@ -28,7 +28,7 @@ Each poll's reply now has the primary's time. A node advances that by `CLOCK_BOO
 
 - A reply only bounds the time, by the poll's round trip. Taking it as exact would turn a pause of the process into an error.
 - A primary whose clock is unset is ignored. Otherwise it would take the order away from nodes with right clocks.
-- The first version kept only the offset. An independent tester (a model) showed that correcting a clock then reversed the order,
+- The first version kept only the offset. An independent check showed that correcting a clock then reversed the order,
   where the release had kept it: the offset of a node that was down no longer fitted.
 
 **What no fix can give.** If a machine reboots and its clock steps meanwhile, it sees the same as in a run where that much time has

@@ -1,6 +1,6 @@
 # Bug 31: a CRC-32C stood for a vector's identity
 
-**Found by** an earlier review, and shown by an independent tester (a model) that tested syncs.
+**Found by** an earlier review, and shown by an independent check that tested syncs.
 
 **How it showed.** Documents were replaced by others whose vectors had the same CRC-32C. A replica whose second stage began at a
 lagging donor then returned the deleted vectors for good, under an equal digest.

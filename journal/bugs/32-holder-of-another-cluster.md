@@ -1,6 +1,6 @@
 # Bug 32: a remote replica returned another cluster's distances
 
-**Found by** an independent tester (a model) that tested syncs.
+**Found by** an independent check that tested syncs.
 
 **How it showed.** A cluster was replaced at the same addresses, with the same vectors under another metric. A `remote` replica of the
 old one kept running, and returned the new cluster's distances.

@@ -1,6 +1,6 @@
 # Bug 33: a planned failover made Node.js clients apply writes twice
 
-Found by an independent tester (a model): clients and connectors.
+Found by an independent check: clients and connectors.
 
 **How it showed.** ioredis resent an acknowledged write whose reply a reset had discarded. node-redis resent a whole pipeline whose second write got `READONLY`.
 
@@ -10,9 +10,9 @@ Found by an independent tester (a model): clients and connectors.
 
 The first version also waited those 20 ms for a burst whose only write had been refused. The client's next writes then got `READONLY` too; the existing Sentinel tests caught it.
 
-An independent tester (a model) who attacked the fix split node-redis's 16 MB pipelines in 7 of 45 failovers and 8 of 10 shutdowns: on a busy machine the client paused for over 20 ms, and a shutdown cut any input after 100 ms. Longer times for every client would give a client that streams small writes seconds of errors at each failover. So only pieces, 6,000 bytes or more of several requests at once, keep a burst open for 300 ms, and are read for 1.5 s before a handover and 3 s before a close (`test_keep_pipeline_that_pauses_whole_across_a_handover`).
+An independent check of the fix split node-redis's 16 MB pipelines in 7 of 45 failovers and 8 of 10 shutdowns: on a busy machine the client paused for over 20 ms, and a shutdown cut any input after 100 ms. Longer times for every client would give a client that streams small writes seconds of errors at each failover. So only pieces, 6,000 bytes or more of several requests at once, keep a burst open for 300 ms, and are read for 1.5 s before a handover and 3 s before a close (`test_keep_pipeline_that_pauses_whole_across_a_handover`).
 
-A third tester split a pipeline at a shutdown with one TCP retransmission, and on a 400 kbit/s link, because less than 6,000 bytes arrived at a time. Now a request that arrives together with the start of the next is a piece too, and a burst that has had a piece is complete only after 300 ms of silence. Counting one large request as a piece was tried and undone: the next tester showed that single writes of 1,536 dimensions then formed an endless pipeline, and failed for 5 s at each failover; that depends on the client's timing, so the suite has no test for it. A pause exactly between two requests cannot be told from two pipelines.
+A third check split a pipeline at a shutdown with one TCP retransmission, and on a 400 kbit/s link, because less than 6,000 bytes arrived at a time. Now a request that arrives together with the start of the next is a piece too, and a burst that has had a piece is complete only after 300 ms of silence. Counting one large request as a piece was tried and undone: the next check showed that single writes of 1,536 dimensions then formed an endless pipeline, and failed for 5 s at each failover; that depends on the client's timing, so the suite has no test for it. A pause exactly between two requests cannot be told from two pipelines.
 
 The wait was 2 s at first, which those pipelines outlasted in 1 to 3 of 15 failovers at a load average of 200.
 

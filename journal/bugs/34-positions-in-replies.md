@@ -1,6 +1,6 @@
 # Bug 34: replies showed a lower position than earlier ones
 
-Found by an independent tester (a model): semantics, clients and recorded histories.
+Found by an independent check: semantics, clients and recorded histories.
 
 **How it showed.** `WITHPOSITION EXEC` reported 0 after a failed search. `INFO` reported less than the read before it. Transactions that changed nothing shared a position, against commands.md.
 

@@ -1,6 +1,6 @@
 # Bug 35: a paused, deposed primary reported no lag
 
-Found by an independent tester (a model): history checks.
+Found by an independent check: history checks.
 
 **How it showed.** A primary was paused for 11 s while another led. A second after it continued, cut off from the others, it had `lag_ms:950` and `is_ready:1`.
 

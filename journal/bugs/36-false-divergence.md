@@ -1,6 +1,6 @@
 # Bug 36: a healthy failover was reported as a lost history
 
-**Found by** an independent tester (a model) that checked histories of requests.
+**Found by** an independent check that checked histories of requests.
 
 **How it showed.** After a plain `FAILOVER`, followers logged that the primary's history lacked their writes, and advised
 `FAILOVER FORCE` or an empty data directory.

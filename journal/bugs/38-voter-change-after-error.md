@@ -1,6 +1,6 @@
 # Bug 38: a change of the voters took effect after `ERR`
 
-**Found by** an independent tester (a model), consensus part. Another, of the history part, found the stale invitation.
+**Found by** an independent check (consensus). Another, of the history part, found the stale invitation.
 
 **How it showed.** With both followers paused, `VOTER ADD` and `VOTER REMOVE` replied `ERR`, and took effect once they
 resumed. A `VOTER ADD` that a failover had ended took effect when the old primary led again.

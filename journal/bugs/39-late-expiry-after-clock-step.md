@@ -6,7 +6,7 @@ Found earlier, and documented as a caveat.
 
 **Cause.** One time in the catalog hides all keys that expire at or before it. An earlier deadline would have hidden its key at once, so it was raised.
 
-**Fix.** The catalog has one such time for each *generation*, and a deadline is stored in the first generation that does not hide it. Every generation expires by the same code. The first fix had a flag in place of generations, and no time for flagged keys. An independent tester (a model) showed that 20,000 of those vanished 32 at a time, over 23 s. A clock offset in the catalog was rejected, because older absolute deadlines would then pass early. Making `EXPIRE` wait for the hidden keys was rejected, because deleting millions takes minutes.
+**Fix.** The catalog has one such time for each *generation*, and a deadline is stored in the first generation that does not hide it. Every generation expires by the same code. The first fix had a flag in place of generations, and no time for flagged keys. An independent check showed that 20,000 of those vanished 32 at a time, over 23 s. A clock offset in the catalog was rejected, because older absolute deadlines would then pass early. Making `EXPIRE` wait for the hidden keys was rejected, because deleting millions takes minutes.
 
 **Cost.** Records and manifests have version 3. There are 32 generations, so that a stored time stays exact in the filter index. A deadline is late only after 32 steps back, each during a mass expiry whose keys are still stored.
 

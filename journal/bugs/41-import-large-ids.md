@@ -1,6 +1,6 @@
 # Bug 41: import took large int32 ids for vectors
 
-Found by an independent tester (a model): clients and connectors.
+Found by an independent check: clients and connectors.
 
 **How it showed.** A `.bin` file of row indexes above 2^23 was imported as float32 vectors.
 

@@ -1,6 +1,6 @@
 # Bug 43: text killed every voter, at every restart
 
-Found by an independent tester (a model): stress.
+Found by an independent check: stress.
 
 **How it showed.** In a cgroup of 1,280 MiB a load of 900-byte documents with unique words got the node killed below its limit. One `HSET` of 60 MiB of distinct words killed three voters with 1 GiB each. Each restart replayed the record.
 

@@ -1,6 +1,6 @@
 # Bug 44: 64 trainings at once killed each primary in turn
 
-Found by an independent tester (a model): stress.
+Found by an independent check: stress.
 
 **How it showed.** 64 tenant indexes reached 1,024 vectors together, at under half of `--max-memory`. The primary was killed, and so was each successor.
 

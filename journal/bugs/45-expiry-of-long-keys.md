@@ -1,6 +1,6 @@
 # Bug 45: long keys that expired together blocked every write
 
-Found by two independent testers (models): semantics, and stress.
+Found by two independent checks: semantics, and stress.
 
 **How it showed.** 260 keys of 1 MiB with one deadline, or 9,000-byte keys at the memory limit, made every later write fail, `DEL` included.
 

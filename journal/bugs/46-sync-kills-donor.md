@@ -1,6 +1,6 @@
 # Bug 46: one new replica killed its donor
 
-**Found by** an independent tester (a model) that tested syncs.
+**Found by** an independent check that tested syncs.
 
 **How it showed.** A primary within its default limit in a 1 GiB cgroup was killed when a replica started, if it had 40 indexes
 of 1,536 dimensions, or 31 documents of 16 MiB.

@@ -1,6 +1,6 @@
 # Followers and replicas kept no disk reserve
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** Both followers had a backup on their disks, and filled them before the primary did.
 Every write then got `NOREPLICAS`, `FLUSHALL` included. A replica with a smaller disk stayed behind for
@@ -18,7 +18,7 @@ snapshot, and replaces its files only if that fits in their place with the reser
 checkpoint and serving from memory alone was rejected: it gives up a copy without a replacement.
 
 A voter in the minority can still fill its disk. The first fix left it out of the group until a restart,
-as another independent tester (a model) showed. It now recovers like a read replica. A voter may give up
+as another independent check showed. It now recovers like a read replica. A voter may give up
 its log only once a quorum has committed without it, and it cannot ask for that verdict with a failed
 log. So it follows once a primary has reported a commit beyond the end of that log.
 

@@ -1,6 +1,6 @@
 # Bug 48: one large document reserved the whole disk
 
-**Found by** an independent tester (a model) that tested resource limits.
+**Found by** an independent check that tested resource limits.
 
 **How it showed.** After one hash of 16 MiB, a 4 GiB disk counted as full at 54 MiB of data.
 

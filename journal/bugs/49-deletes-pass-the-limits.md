@@ -1,6 +1,6 @@
 # Bug 49: `HDEL` and `EXPIRE` passed the limits
 
-Found by three independent testers (models): semantics, operator, and stress.
+Found by three independent checks: semantics, operator, and stress.
 
 **How it showed.** During a paused backfill, `HDEL` indexed each document and got the node killed. On a full disk, `HDEL` of a small field from large hashes used up the checkpoint's space, and `FLUSHALL` failed for good. A transaction of 99,000 `EXPIRE`s built a record of 240 MB and got the node killed.
 

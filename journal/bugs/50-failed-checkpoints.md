@@ -1,6 +1,6 @@
 # Failed checkpoints filled the disk, or stopped all later ones
 
-**Found by** an independent tester (a model) of the operator's tools, who later found the lost header too.
+**Found by** an independent check of the operator's tools, who later found the lost header too.
 
 **How it showed.** Each failed first checkpoint left its files. In disk mode, one failed fsync of a vector
 file failed every later checkpoint. In memory mode the next one succeeded without the file's header,

@@ -1,6 +1,6 @@
 # Bug 51: many indexes got a node killed
 
-Found by an independent tester (a model): stress.
+Found by an independent check: stress.
 
 **How it showed.** 256 tenant indexes of 2.1 MiB each took twice their `used_memory`. A disk-mode replica with 32 indexes and a slow disk was killed.
 

@@ -1,6 +1,6 @@
 # Bug 52: reads got a node killed
 
-Found by an independent tester (a model): stress and guards.
+Found by an independent check: stress and guards.
 
 **How it showed.** In a 1 GiB cgroup, each of these ended the process: the last page of a sort by a long text, 8 MiB of words searched in 12 fields, 100 unread replies of 20 MB, and 40,000 `FT._LIST` in one transaction.
 

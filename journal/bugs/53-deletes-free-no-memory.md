@@ -1,6 +1,6 @@
 # Bug 53: deletes freed no memory, or added some
 
-Found by two independent testers (models): stress, and semantics.
+Found by two independent checks: stress, and semantics.
 
 **How it showed.** After 90% of the documents were deleted at the limit, writes still got `OOM`. In disk mode, deleting half of a dropped index's documents moved the other vectors into memory.
 

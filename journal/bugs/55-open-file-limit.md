@@ -1,6 +1,6 @@
 # Bug 55: vector files used up the descriptors
 
-Found by independent testers (models): stress, and the operator's tools.
+Found by independent checks: stress, and the operator's tools.
 
 **How it showed.** With 600 indexes and a hard limit of 1,024 open files, a node in disk mode accepted no connection, and one in memory mode could not load its checkpoint.
 

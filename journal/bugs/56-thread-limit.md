@@ -1,6 +1,6 @@
 # Bug 56: `SAVE` aborted the process at a thread limit
 
-Found by an independent tester (a model): stress and guards.
+Found by an independent check: stress and guards.
 
 **How it showed.** With `pids.max` at the node's thread count, `SAVE` panicked.
 
@@ -8,7 +8,7 @@ Found by an independent tester (a model): stress and guards.
 
 **Fix.** Each runtime starts one blocking thread when it is created and ends none, so a task waits in the queue instead. The holders' runtime had [the same fault](holder-runtime-at-thread-limit.md).
 
-An independent tester (a model) who attacked the fix found a second site: `spawn_task` dropped its new runtime in an asynchronous caller if the thread could not start, so a new replica aborted the primary. The thread now starts first.
+An independent check of the fix found a second site: `spawn_task` dropped its new runtime in an asynchronous caller if the thread could not start, so a new replica aborted the primary. The thread now starts first.
 
 **Cost.** Idle blocking threads keep their stacks.
 

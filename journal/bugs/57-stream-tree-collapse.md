@@ -1,6 +1,6 @@
 # Bug 57: the stream tree collapsed onto the primary
 
-**Found by** an independent tester (a model) that tested syncs, and earlier by a run of 100 replicas.
+**Found by** an independent check that tested syncs, and earlier by a run of 100 replicas.
 
 **How it showed.** On capped links that fit two streams, one burst of writes, or 14 replicas that started
 together, moved every replica to the primary. Its link was then overloaded for good. A relay with a slow link

@@ -1,6 +1,6 @@
 # Bug 58: a cluster did not restart after a large write, or with many elections in its log
 
-**Found by** an independent tester (a model), consensus part.
+**Found by** an independent check (consensus).
 
 **How it showed.** On disks that read 125 MB/s, three voters never formed a group again after a last write of 46 MB, or
 after 700 elections within the retained log.

@@ -1,6 +1,6 @@
 # Bug 59: one damaged log kept all voters down
 
-**Found by** two independent testers (models), consensus and history parts.
+**Found by** two independent checks (consensus and history).
 
 **How it showed.** The voter with the latest log had a flipped bit in a sealed segment. It won every formation, appended an
 entry that raised its rank, and failed to start Raft. A voter whose last entry was damaged exited at every start, and so

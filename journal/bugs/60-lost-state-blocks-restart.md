@@ -1,6 +1,6 @@
 # Bug 60: one damaged or missing state kept all voters down
 
-**Found by** two independent testers (models), consensus and history parts.
+**Found by** two independent checks (consensus and history).
 
 **How it showed.** After a restart of all, the voter with the latest log had lost `consensus.state`. It became a read replica,
 or waited for the voters of its first flags, and the others waited for it.

@@ -1,6 +1,6 @@
 # Bug 61: a connected, healthy majority stopped writing
 
-**Found by** three independent testers (models), history, consensus and leads parts.
+**Found by** three independent checks (history, consensus and leads).
 
 **How it showed.** A session that ends can be replaced only by a quorum of the others, or by a formation of all. Three
 things ended a needed one: a `Resync` from a deposed primary; a `Resync` from a new primary whose log began at a snapshot;

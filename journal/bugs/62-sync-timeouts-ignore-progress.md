@@ -1,6 +1,6 @@
 # Bug 62: a sync over a slow or long link never ended
 
-**Found by** an independent tester (a model) that tested syncs, and earlier.
+**Found by** an independent check that tested syncs, and earlier.
 
 **How it showed.** A 47 MB manifest at 100 Mbit/s, a 60 MiB document at 20 Mbit/s and a round trip of 600 ms each kept a replica
 from serving for good.

@@ -1,6 +1,6 @@
 # Bug 63: clients stayed on a former primary
 
-Found by an independent tester (a model): clients and connectors.
+Found by an independent check: clients and connectors.
 
 **How it showed.** Sentinel clients of a primary that was cut off never asked again. A connection that had been silent before a failover got `READONLY` for good.
 

@@ -1,6 +1,6 @@
 # Bug 64: a durable primary with a rebuilt graph never got a second voter
 
-Found by an independent tester (a model): history checks.
+Found by an independent check: history checks.
 
 **How it showed.** A lone `--durability durable` primary started on a backup with damaged links. No replica could sync from it, so it refused writes for good.
 

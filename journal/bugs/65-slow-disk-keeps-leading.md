@@ -1,6 +1,6 @@
 # Bug 65: a primary with a slow, full or frozen disk kept leading
 
-**Found** before this round, and confirmed by an independent tester (a model): with 3 s for each fsync of the primary, every
+**Known** at commit 5ac28ac, and confirmed by an independent check: with 3 s for each fsync of the primary, every
 write took 3 s although two healthy voters ran.
 
 **Cause.** A write needs the primary's own fsync, and no rule gave up the leadership for it.

@@ -1,6 +1,6 @@
 # Bug 67: one client stalled the others
 
-Found earlier, and by an independent tester (a model): stress. Partly fixed.
+Found earlier, and by an independent check: stress. Partly fixed.
 
 | How it showed | Cause | Fix |
 |---|---|---|

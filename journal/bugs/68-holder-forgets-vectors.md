@@ -1,6 +1,6 @@
 # Bug 68: reads got LOADING although their holder was healthy
 
-**Found by** independent testers (models) that tested syncs and checked histories of requests.
+**Found by** independent checks that tested syncs and checked histories of requests.
 
 **How it showed.** On a replica without its vectors, under updates: transactions that ran for over 2 s, plain searches while the replica
 lagged by seconds, and some reads while the only holder was a few entries behind.

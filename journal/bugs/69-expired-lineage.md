@@ -1,6 +1,6 @@
 # Bug 69: a replica that missed over 4,096 leaderships never followed again
 
-**Found by** an independent tester (a model), consensus part.
+**Found by** an independent check (consensus).
 
 **How it showed.** The replica reported that the primary might have an old disk.
 

@@ -1,6 +1,6 @@
 # Bug 70: a handover timed out in a fast rolling restart
 
-**Found by** an independent tester (a model), operator part.
+**Found by** an independent check (operator).
 
 **How it showed.** With each primary restarted as soon as the previous one voted again, a handover sometimes took its whole
 timeout, and writes paused for 3 s.

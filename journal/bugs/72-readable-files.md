@@ -1,6 +1,6 @@
 # Any local user could read a node's files
 
-**Found by** an independent tester (a model) of stress and guards.
+**Found by** an independent check of stress and guards.
 
 **How it showed.** Another user read a document from the temporary log of a replica with a password.
 

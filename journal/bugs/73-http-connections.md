@@ -1,6 +1,6 @@
 # Bug 73, HTTP: silent connections delayed `/health`
 
-Found by an independent tester (a model): stress and guards.
+Found by an independent check: stress and guards.
 
 **How it showed.** With 800 silent connections, `/health` took 15 s.
 

@@ -1,6 +1,6 @@
 # Bug 73: unfinished handshakes kept nodes out
 
-**Found by** an independent tester (a model) that tested resource limits.
+**Found by** an independent check that tested resource limits.
 
 **How it showed.** A program without the password opened 1,000 connections a second and sent one byte on each. A new replica then
 needed 4 to 17 s to serve one key.

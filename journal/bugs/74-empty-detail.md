@@ -1,6 +1,6 @@
 # Bug 74: `detail` was empty while writes got `OOM`, and during a sync
 
-Found by two independent testers (models): operator, and history checks.
+Found by two independent checks: operator, and history checks.
 
 **How it showed.** A primary at its memory limit or disk reserve, and a replica that received a snapshot, gave no `detail` in `INFO`.
 

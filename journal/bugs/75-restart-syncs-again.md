@@ -1,6 +1,6 @@
 # A restart at `local_vector_percent:100` synced again
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** A replica got `SIGTERM` as soon as it had all vectors, and fetched everything again.
 

@@ -1,6 +1,6 @@
 # Bug 76: a slow but steady reader was disconnected
 
-Found by an independent tester (a model): clients and connectors.
+Found by an independent check: clients and connectors.
 
 **How it showed.** A client that read 200 kB/s was closed for reading nothing within `--client-output-timeout-ms 3000`.
 

@@ -1,6 +1,6 @@
 # Bug 77 (part): an idle node with 1,024 indexes was busy
 
-Found by an independent tester (a model).
+Found by an independent check.
 
 **How it showed.** It was reported as one core. With 1,024 dropped indexes that still held vectors, the pipeline took 40% of a core even after their reference counts were sorted, and 5% with live ones.
 

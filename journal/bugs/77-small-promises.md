@@ -1,6 +1,6 @@
 # Bug 77: small broken promises
 
-Found by several independent testers (models).
+Found by several independent checks.
 
 **How it showed.** Each item showed once, without a script.
 

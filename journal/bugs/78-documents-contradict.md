@@ -1,6 +1,6 @@
 # Bug 78: the documents contradicted one another
 
-Found by an independent tester (a model): the list of promises.
+Found by an independent check: the list of promises.
 
 **How it showed.** In 17 places two pages said different things, and none said that stock clients resend writes.
 

@@ -1,8 +1,10 @@
 # Bugs
 
-Numbered bugs were known at commit 5ac28ac; the others were found while those were fixed. The README lists
-[what remains](../../README.md#known-issues). Commit 7eba2d3 holds feature and speed work that was never released or checked; the
-commit after it restores 5ac28ac.
+[Known issues](../../docs/known-issues.md) lists what remains. An entry describes the code and the tests as they were at its fix.
+An *independent check* is a test or a review by a model that had not written the code.
+
+Numbered bugs were known at commit 5ac28ac, and the others were found later. Commit 7eba2d3 holds feature and speed work that was never
+released or checked; the commit after it restores 5ac28ac.
 
 - 1: [A stale voter led after a restart of all](01-stale-voter-forms-group.md)
 - 2: [A forced primary lost everything at a clean restart](02-forced-primary-without-checkpoint.md)
@@ -196,10 +198,6 @@ commit after it restores 5ac28ac.
 - [A `remote` replica cannot sync after `FT.DROPINDEX`](remote-sync-after-dropped-index.md)
 - [An absent replica lets a dropped index's vectors move into memory](absent-replica-triggers-evacuation.md)
 - [A `remote` replica stores the vectors that it redoes](remote-redo-stores-vectors.md)
-- [Two kinds of memory that no budget counts](uncounted-memory.md)
-- [A `remote` replica cannot sync after `FT.DROPINDEX`](remote-sync-after-dropped-index.md) (open)
-- [An absent replica lets a dropped index's vectors move into memory](absent-replica-triggers-evacuation.md) (open)
-- [A `remote` replica stores the vectors that it redoes](remote-redo-stores-vectors.md) (open)
 - [Memory in the allocator's partly used pages](uncounted-memory.md) (open)
 - [A node with its files on a tmpfs was killed while it was filled](tmpfs-kills-node.md) (open for the restart of a full replica)
 - [Stalled uploads refused other clients' large requests for good](stalled-upload-holds-budget.md)

@@ -1,6 +1,6 @@
 # An absent replica lets a dropped index's vectors move into memory
 
-Found by an independent tester (a model): recorded histories, sync and holders.
+Found by an independent check: recorded histories, sync and holders.
 
 **How it showed.** After `FT.DROPINDEX` and deletes of 55% of 40,000 documents, a `disk` replica used 2.4 MB. After a restart of 5 s the data needed 94 MB, and it never served again at `--max-memory 48mb`.
 

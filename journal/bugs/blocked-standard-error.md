@@ -1,6 +1,6 @@
 # A blocked standard error stopped the node
 
-**Found by** an independent tester (a model), as a lead from reading the code.
+**Found by** an independent check, as a lead from reading the code.
 
 **How it showed.** With a full pipe as its standard error, as behind a stalled log collector, a node never answered `PING`.
 

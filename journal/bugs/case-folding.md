@@ -1,6 +1,6 @@
 # `WEISS` did not find `weiß`
 
-Found by an independent tester (a model): clients and connectors.
+Found by an independent check: clients and connectors.
 
 **How it showed.** 123 letters did not match their own upper case, in `TEXT` and `TAG`. A tag was not found by its decomposed form.
 
@@ -8,7 +8,7 @@ Found by an independent tester (a model): clients and connectors.
 
 **Fix.** One function folds both: compose, lower, raise, lower, compose. Filter indexes are built at each load, so no stored format changes.
 
-An independent tester (a model) who attacked the fix found that the tag `İstanbul` no longer matched its standard lower case, which has a combining dot after the `i`. That dot is now dropped too.
+An independent check of the fix found that the tag `İstanbul` no longer matched its standard lower case, which has a combining dot after the `i`. That dot is now dropped too.
 
 **Cost.** `Maße` now matches `Masse`, and `kır` matches `kir`, because their upper cases are equal; `CASESENSITIVE` keeps tags apart. Non-ASCII words cost more to index, which was not measured.
 

@@ -1,6 +1,6 @@
 # Three more ways in which the client budget made redis-py repeat writes
 
-Found by an independent tester (a model): large records. The budget was 128 MiB.
+Found by an independent check: large records. The budget was 128 MiB.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A closed connection wrote after it had waited for a reservation
 
-Found by an independent tester (a model): large records. [Bug 29](29-closed-connection-writes.md) again, through the [wait for room](large-replies-kill-full-node.md#the-kinds-together).
+Found by an independent check: large records. [Bug 29](29-closed-connection-writes.md) again, through the [wait for room](large-replies-kill-full-node.md#the-kinds-together).
 
 **How it showed.** With a full client budget, redis-py sent a large `HGET` and an `HSET`, timed out, closed, and wrote the key on a new connection. The first `HSET` then overwrote that acknowledged write.
 

@@ -1,6 +1,6 @@
 # A power loss after a restore lost acknowledged writes
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** A backup was restored with `cp -r`, the node acknowledged writes, and the power failed within the kernel's writeback
 delay. `checkpoint/manifest` was then empty, on all three voters at once, and the log alone could not rebuild the data.

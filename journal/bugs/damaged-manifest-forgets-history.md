@@ -1,6 +1,6 @@
 # A replica with a damaged manifest followed any primary
 
-**Found by** an independent tester (a model) of storage, in
+**Found by** an independent check of storage, in
 [the fix for replicas without a store](06-replica-discards-only-copy.md).
 
 **How it showed.** A lone primary returned with an empty disk, and its replica restarted with a flipped bit in

@@ -1,6 +1,6 @@
 # Deletes get `OOM` once another program has taken the disk reserve
 
-Found by the developers, when they [designed the reserve](../log-segments.md#deletes-on-a-full-disk). Open.
+Found during [the design of the reserve](../log-segments.md#deletes-on-a-full-disk). Open.
 
 **How it shows.** If another program leaves under 32 MiB of the primary's file system, `DEL` and `FLUSHALL` get `OOM` too. Reads go on, and writes
 resume when that program frees space.

@@ -1,6 +1,6 @@
 # One step of a backfill blocked all writes for seconds
 
-Found by an independent tester (a model): limits and commands.
+Found by an independent check: limits and commands.
 
 **How it showed.** In disk mode, `FT.CREATE` over 10,000 embeddings made another client's write wait 24 to 29 s on a loaded machine, and 5 s on 4 cores. The random test at the limits logged such steps of up to 34 s.
 
@@ -10,4 +10,4 @@ Found by an independent tester (a model): limits and commands.
 
 **Cost.** A backfill has four more steps at its start.
 
-**Test.** `follow_the_cost_of_an_insert` in `crates/planner/src/backfill_pace.rs`. The wait itself is a time, so only the tester's script shows it.
+**Test.** `follow_the_cost_of_an_insert` in `crates/planner/src/backfill_pace.rs`. The wait itself is a time, so only the check's script shows it.

@@ -1,6 +1,6 @@
 # Distant relays kept a replica from serving
 
-**Found by** an independent tester (a model) that tested long round trips.
+**Found by** an independent check that tested long round trips.
 
 **How it showed.** Under steady writes, a replica next to the primary streamed from one at a round trip of 0.8 s. It stayed `catching_up` with a lag of 750 ms.
 

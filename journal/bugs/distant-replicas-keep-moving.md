@@ -1,6 +1,6 @@
 # Distant replicas kept changing their upstream nodes
 
-Found by following an independent tester's (a model's) lead: replicas at a round trip of 2 s had once stalled a cluster.
+Found by following an independent check's lead: replicas at a round trip of 2 s had once stalled a cluster.
 
 **How it showed.** Three voters, two close replicas and five at 2 s took 30 writes a second. Writes never paused for over 0.13 s, or 1.5 s at a failover, so
 the lead itself did not repeat. But without any fault, distant replicas left working upstream nodes, and their lag rose from 3 s to 7 s at each move.

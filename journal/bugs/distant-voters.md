@@ -1,6 +1,6 @@
 # Voters with a round trip of over 400 ms elected no primary
 
-**Found by** a developer, while fixing [bug 62](62-sync-timeouts-ignore-progress.md).
+**Found** while fixing [bug 62](62-sync-timeouts-ignore-progress.md).
 
 **How it showed.** With 600 ms between the voters, no write was accepted.
 
@@ -15,7 +15,7 @@ the last answered heartbeat. Probes and the confirmation of a commit index had f
 - Chosen: openraft reads the time from our runtime, so that clock runs slower (`raft_clock.rs`). Its scale is the round trip
   to a majority, in units of 250 ms and rounded up. Our own timeouts take the same factor. No safety rule uses a clock.
 
-The first version scaled by the most distant voter. An independent tester (a model) showed that one congested voter of five then
+The first version scaled by the most distant voter. An independent check showed that one congested voter of five then
 stretched a failover from 1.5 s to 9.6 s. The clock now follows the closest voters that make a majority after the loss of one.
 Only the timeouts of single calls follow the most distant.
 

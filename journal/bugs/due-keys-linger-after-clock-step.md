@@ -1,6 +1,6 @@
 # After a clock step, due keys vanished in steps, and writes to them were deleted
 
-Found by an independent tester (a model): commands. It came with the fix of [bug 39](39-late-expiry-after-clock-step.md).
+Found by an independent check: commands. It came with the fix of [bug 39](39-late-expiry-after-clock-step.md).
 
 **How it showed.** The clock stepped back while a mass expiry was being freed, and 20,000 other keys then got one deadline. After it they vanished 32 at a time, for 23 s. An `HSET` on one of them kept the old deadline, and was deleted with it.
 

@@ -1,6 +1,6 @@
 # A durable primary acknowledged a write on one disk during `VOTER REMOVE`
 
-**Found by** an independent tester (a model), as a lead; the simulation confirmed it.
+**Found by** an independent check, as a lead; the simulation confirmed it.
 
 **How it showed.** With `--durability durable`, a write was admitted with two voters and appended after the second was removed.
 

@@ -1,6 +1,6 @@
 # An elected voter rebuilt a graph that the other voters could supply
 
-**Found by** an independent tester (a model) of recorded histories.
+**Found by** an independent check of recorded histories.
 
 **How it showed.** All voters restarted, one with a damaged links file. If that one won the election, it rebuilt its graph: 5.0 s against 0.4 s for 40,000 vectors.
 

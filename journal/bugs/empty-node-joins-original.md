@@ -1,6 +1,6 @@
 # An empty node joined another cluster than its flags named
 
-**Found by** a developer, from a lead that [the fix for backups](original-fences-restored-voter.md) had left, and by an independent tester (a model)
+**Found** from a lead that [the fix for backups](original-fences-restored-voter.md) had left, and by an independent check
 of recovery and the operator's tools.
 
 **How it showed.** An empty node started at the address of a dead voter, with flags that named a restored or a new cluster. The original's primary announced
@@ -27,7 +27,7 @@ of an emptied voter whose fellow founders were all replaced, which must rejoin. 
 
 ## Flags that name voters of two clusters
 
-**Found by** an independent tester (a model) of consensus and membership.
+**Found by** an independent check of consensus and membership.
 
 **How it showed.** An emptied voter whose flags named a removed address followed the unrelated primary that now ran there, or never finished its sync (6 of 6 runs).
 With current flags it did so for 3 s after the removal of a primary. And two empty voters of a restored cluster, both at addresses that the original listed,
@@ -52,7 +52,7 @@ original lists passes for a voter of the original that was restored from a backu
 
 ## A formation of the original
 
-**Found by** an independent tester (a model) of consensus and membership.
+**Found by** an independent check of consensus and membership.
 
 **How it showed.** The original had no primary, and waited for the address of a lost voter. A voter of a restored cluster started there, and became a voter of the
 original. If it held the backup, all three restored nodes joined the original, and replayed the `FLUSHALL` that the restore was to undo.

@@ -1,6 +1,6 @@
 # The eviction of a client that had not written hid its reason, or freed nothing
 
-The first was a lead of an independent tester (a model). The second was found while fixing it, and by another tester (large records), who showed that redis-py then applies a write 11 times.
+The first was a lead of an independent check. The second was found while fixing it, and by another check (large records), who showed that redis-py then applies a write 11 times.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A replica with a failed log deleted its data for a snapshot that it could not store
 
-**Found by** an independent tester (a model) that checked histories.
+**Found by** an independent check that checked histories.
 
 **How it showed.** Another file filled a replica's disk, and the primary purged the entries that it
 lacked. The replica dropped its store and checkpoint, failed to reset its log, and answered `LOADING`.

@@ -1,6 +1,6 @@
 # A failover ends ioredis 5 and iovalkey with `failoverDetector`
 
-Found by an independent tester (a model): clients and connectors. It is open, and 0.2.0 has it too.
+Found by an independent check: clients and connectors. It is open, and 0.2.0 has it too.
 
 **How it showed.** With `failoverDetector: true`, which is not the default, both clients had the status `end` after the primary was killed, in 3 of 3 runs. ioredis 6 resumed, and so did all three against Redis Sentinel.
 

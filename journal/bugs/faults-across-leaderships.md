@@ -1,6 +1,6 @@
 # Six faults at a change of the primary or the history
 
-**Found by** an independent tester (a model). Most had one cause: a rule used what one node or one router had seen, and forgot that
+**Found by** an independent check. Most had one cause: a rule used what one node or one router had seen, and forgot that
 another primary had written meanwhile.
 
 | Fault | Fix | Test |

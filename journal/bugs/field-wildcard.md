@@ -1,6 +1,6 @@
 # `@field:*` matched every document
 
-Found by an independent tester (a model): clients and connectors.
+Found by an independent check: clients and connectors.
 
 **How it showed.** It matched documents without the field, even for an unknown field. redisvl's `drop_by_filter(Text("x") % "*")` deleted all documents.
 

@@ -1,6 +1,6 @@
 # Filtered samples kept unfiltered searches from being measured
 
-Found by an independent tester (a model) who attacked [the measurement of filters](17-measured-recall-too-high.md),
+Found by an independent check of [the measurement of filters](17-measured-recall-too-high.md),
 which had caused it.
 
 Where 98% of the searches had a narrow filter, the unfiltered ones had a recall of 0.71 to 0.76, and `measured_recall`

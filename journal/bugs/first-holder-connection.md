@@ -1,6 +1,6 @@
 # A distant replica refused its first searches
 
-**Found by** an independent tester (a model) that tested long round trips.
+**Found by** an independent check that tested long round trips.
 
 **How it showed.** At a round trip above 1 s, the first one or two searches on a new replica got `LOADING`, although it was ready and its holder healthy.
 

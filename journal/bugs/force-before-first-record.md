@@ -1,6 +1,6 @@
 # `FAILOVER FORCE` before the cluster's first record made another cluster
 
-**Found by** an independent tester (a model) that read commit 7eba2d3, and by the simulation in 1 of 3,000 seeds.
+**Found by** an independent check that read commit 7eba2d3, and by the simulation in 1 of 3,000 seeds.
 
 **How it showed.** A replica was forced while its log ended before the first leadership record. The old primary became a read
 replica of "another cluster", and never followed.

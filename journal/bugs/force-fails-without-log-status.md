@@ -1,6 +1,6 @@
 # With an invalid `log/status`, `FAILOVER FORCE` called an intact copy damaged
 
-**Found by** an independent tester (a model) of storage, in
+**Found by** an independent check of storage, in
 [the fix that verifies before a force](02-forced-primary-without-checkpoint.md).
 
 **How it showed.** The last voter in disk mode had a flipped bit in `log/status`. It could not be promoted.
@@ -17,7 +17,7 @@ the cluster has replaced that entry, the node reports a divergence, and its dire
 A second reading found no way for it to serve that entry. Avoiding the cost needs a store that applies uncommitted
 entries and is dropped at a refusal, which was not built.
 
-A developer later reproduced that cost in two ways. With a damaged log entry, the check of the log's tail came after the commit, and so checked nothing. It now comes first.
+That cost was later reproduced in two ways. With a damaged log entry, the check of the log's tail came after the commit, and so checked nothing. It now comes first.
 With a damaged vector file the cost remains, since only the verification finds that. The other voters keep every acknowledged write, and the node's `detail` wrongly suspects their disks.
 
 **Tests.** `test_force_a_voter_whose_log_status_is_invalid` and `test_commit_no_entry_in_a_force_that_damage_prevents` in `tests/storage/test_only_copy.py`.

@@ -1,6 +1,6 @@
 # The manual's rule for `FAILOVER FORCE` selected a node with a shorter log
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** The manual said to force the survivor with the highest `position`. After all three voters were killed, both followers reported one position, and
 forcing the one that had missed the last write lost its 500 acknowledged keys. After a power loss, a read replica reported a higher position than the voter whose
@@ -12,7 +12,7 @@ a node that is loading has applied less still. Nothing showed the end of the log
 **Fix.** `INFO replication` has `log_rank`: the order by which a formation selects its log, as text of a fixed width. It does not depend on the store. The manual
 selects by it and waits for a loading node. `detail` now always says that a node is loading; any other text used to hide that.
 
-An independent tester (a model) of this fix found two nodes that ranked wrongly, each of which cost 1,000 keys or more. A fenced lone primary with an old disk had the latest term; it now reports zeros. A node
+An independent check of this fix found two nodes that ranked wrongly, each of which cost 1,000 keys or more. A fenced lone primary with an old disk had the latest term; it now reports zeros. A node
 with a full disk reported zeros; it now omits the field, so that the operator waits for it. Its 106 random trials of the procedure lost nothing.
 
 **Rejected, without building them.**
@@ -29,5 +29,5 @@ it is the expected failure in the tests. The command obeys an operator who selec
 
 **Cost.** `INFO replication` decodes two entry headers. It never waits for the disk, and omits the field instead. No format or message has changed.
 
-**Tests.** `tests/failover/test_log_rank.py`. The tester's script, selecting by `log_rank`, lost no key in 7 trials. Selecting by `position`, it lost keys in 6 of 7
+**Tests.** `tests/failover/test_log_rank.py`. The check's script, selecting by `log_rank`, lost no key in 7 trials. Selecting by `position`, it lost keys in 6 of 7
 on the same binary.

@@ -1,6 +1,6 @@
 # `FAILOVER FORCE` before the cluster's first record started another cluster
 
-**Found by** an independent tester (a model) that reviewed unreleased work.
+**Found by** an independent check that reviewed unreleased work.
 
 **How it showed.** A replica whose log held only membership entries was forced. The old primary then
 reported another cluster, and never followed.

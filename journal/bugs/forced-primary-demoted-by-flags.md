@@ -1,6 +1,6 @@
 # A forced primary became a read replica of nobody at its next restart
 
-**Found by** an independent tester (a model), operator part.
+**Found by** an independent check (operator).
 
 **How it showed.** A voter was removed, and its flags were changed to `--replica-of` without a restart. Later it got `FAILOVER FORCE`. After
 the next restart the cluster had no primary. No write was lost.

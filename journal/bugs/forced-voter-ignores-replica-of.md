@@ -1,6 +1,6 @@
 # A former voter that was forced ignored a new `--replica-of`
 
-**Found by** an independent tester (a model), recovery part, in [the fix for stale flags](forced-primary-demoted-by-flags.md).
+**Found by** an independent check (recovery), in [the fix for stale flags](forced-primary-demoted-by-flags.md).
 
 **How it showed.** A demoted voter was forced and lost, and another node was forced. The first one's volume then started at a new address with
 `--replica-of`, and stayed a second primary.

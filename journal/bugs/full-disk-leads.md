@@ -1,6 +1,6 @@
 # Leads about full disks
 
-**Found by** independent testers (models), who read the code and had no time to reproduce them.
+**Found by** independent checks that read the code and had no time to reproduce them.
 
 | Lead | Outcome | Test |
 |---|---|---|

@@ -1,11 +1,11 @@
 # The repair of many graphs blocked all writes for minutes
 
 **Found by** the long form of `tests/storage/test_random_limits.py` in disk mode, with seed 31, on an overloaded machine, and by an
-independent tester (a model) of recorded histories.
+independent check of recorded histories.
 
 **How it showed.** Batches took 33 to 51 s, and one write had no reply for 120 s. One node on two cores shows it too: after a `DEL` of an
 eighth of 24 indexes with 900 vectors each, the next write waited 51 s. Samples showed the workers reading vectors from the file, and no wait
-for a lock or for a thread of low priority. The tester saw 18 s in memory mode with 150 indexes, and a failover that took 22 s.
+for a lock or for a thread of low priority. The check saw 18 s in memory mode with 150 indexes, and a failover that took 22 s.
 
 **Cause.** A graph's background work was bounded by counts: 2,048 rows for *each* graph without a write in the batch, or 50 rows for each
 delete, and likewise for audits. A sparse row is linked again like an insert. In disk mode a graph without codes, which is small or whose

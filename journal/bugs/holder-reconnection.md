@@ -1,6 +1,6 @@
 # A long read fails after a reconnection to its holder
 
-Noted after the fix of [bug 68](68-holder-forgets-vectors.md), and confirmed by a reviewer (a model).
+Noted after the fix of [bug 68](68-holder-forgets-vectors.md), and confirmed by a review.
 
 **How it showed.** A transaction ran for seconds on a `remote` replica while the primary's vectors were overwritten. After the
 replica's connections were dropped once, or the primary's undo log had overflowed, its search got `LOADINGDATA`.

@@ -1,6 +1,6 @@
 # Four faults in the first version of the stored identity
 
-**Found by** an independent tester (a model) that attacked the fixes of bugs 1, 7, 8 and 11.
+**Found by** an independent check of the fixes of bugs 1, 7, 8 and 11.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -9,7 +9,7 @@
 | A released backup in a directory of the released binary still joined the original cluster. | Neither names a cluster. | A voter that no primary has added must be named by its own log. |
 | A replica that was seeded from a backup of an idle cluster started another cluster when forced. | Its log counted as a backup until it grew. | Catching up with a primary ends that. |
 
-A lead of the same tester: a voter without a log could be demoted by another cluster's primary. Its stored cluster id now decides.
+A lead of the same check: a voter without a log could be demoted by another cluster's primary. Its stored cluster id now decides.
 
 If only a voter that has not moved has the latest log, it still waits for the old addresses, and needs `FAILOVER FORCE`.
 

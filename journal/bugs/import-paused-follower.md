@@ -1,6 +1,6 @@
 # Import waited a minute for a paused follower
 
-Found by an independent tester (a model): clients and connectors.
+Found by an independent check: clients and connectors.
 
 **How it showed.** With a paused follower first in `--address`, import reported after 61 s that there was no primary.
 

@@ -1,6 +1,6 @@
 # An import without `--index` fills an index of another element type
 
-Confirmed by a reviewer (a model), from a lead.
+Confirmed by a review, from a lead.
 
 **How it showed.** Three FLOAT32 vectors of 4 dimensions were imported under the prefix of a BFLOAT16 index of 8 dimensions.
 The import gave no error, and the index held three meaningless vectors.

@@ -1,6 +1,6 @@
 # A common direction lowered recall under `IP`
 
-Found by an independent tester (a model) who attacked the fixes of recall.
+Found by an independent check of the fixes of recall.
 
 Unit vectors whose unrelated pairs have a cosine of 0.69 had a recall of 0.84 under `IP`. Scans of codes missed the same
 neighbors, so `measured_recall` did not show it.

@@ -1,6 +1,6 @@
 # A word that ends in 々 was not found before a digit or a letter
 
-Found by an independent tester (a model): limits and commands.
+Found by an independent check: limits and commands.
 
 **How it showed.** `各々` missed `各々1個ずつ`, and `diy` missed `色々DIYセット`.
 

@@ -1,6 +1,6 @@
 # A lagging relay was taken for a damaged donor
 
-**Found by** an independent tester (a model) that read the sync's code. It was not seen on a running cluster.
+**Found by** an independent check that read the sync's code. It was not seen on a running cluster.
 
 **Cause.** A second stage reported `VectorMismatch`, and had all donors check their memory, if a vector did not match although the
 manifest was at least as new as the first stage. Donors have applied the manifest's entry, but a relay can be behind it.

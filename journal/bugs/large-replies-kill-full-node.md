@@ -1,6 +1,6 @@
 # Large requests and replies got a full node of 1 GiB killed
 
-Found while checking the known issue on memory that no limit counts. An independent tester (a model) found the third and fourth causes.
+Found while checking the known issue on memory that no limit counts. An independent check found the third and fourth causes.
 
 **How it showed.** A node with 16 threads was filled to its default limit in a 1 GiB cgroup. Then 24 clients repeated one kind of request, with values of 8 to 60 MiB. Each of four kinds got it killed within seconds.
 

@@ -1,6 +1,6 @@
 # A load that retried after `OOM` used up the checkpoint's reserve
 
-**Found by** an independent tester (a model) of memory and disk limits.
+**Found by** an independent check of memory and disk limits.
 
 **How it showed.** A 600 MiB disk accepted over 15,000 keys where 12,100 fit. No checkpoint fit afterwards.
 

@@ -1,6 +1,6 @@
 # Replicas discarded writes that a loading primary's old disk lacked
 
-**Found by** an independent tester (a model) of the operator's tools, and one that checked histories.
+**Found by** an independent check of the operator's tools, and one that checked histories.
 
 **How it showed.** A lone primary returned with a disk that lacked the last write. While it redid its
 log, its replicas deleted their data and synced from one another.

@@ -1,6 +1,6 @@
 # A node with `log/` on a mount of its own could not replace its log
 
-**Found by** a developer, who checked a tester's lead.
+**Found** by following a lead of an independent check.
 
 **How it showed.** After a `FAILOVER FORCE` that abandoned its writes, such a replica never synced again. With a damaged log, it exited at each start.
 

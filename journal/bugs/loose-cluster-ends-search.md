@@ -1,6 +1,6 @@
 # A large loose cluster ended a search
 
-Found by an independent tester (a model) who attacked [the treatment of hubs](16-hubs-end-searches.md).
+Found by an independent check of [the treatment of hubs](16-hubs-end-searches.md).
 
 Beside products of 2,000 listings with a cosine of 0.8, queries that mixed such a product with a rare one had a recall
 of 0.74. The cluster is a local minimum, but too loose to count as a hub, and lifting it by the query's distance

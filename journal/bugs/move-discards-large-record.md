@@ -1,6 +1,6 @@
 # A replica on a slow link never received a large write
 
-**Found by** an independent tester (a model) that attacked the fix for [the stream tree](57-stream-tree-collapse.md), which caused it.
+**Found by** an independent check of the fix for [the stream tree](57-stream-tree-collapse.md), which caused it.
 
 **How it showed.** With three voters, a replica behind 2 Mbit/s alternated between the followers and began a record of 20 MiB anew each time.
 

@@ -1,6 +1,6 @@
 # A forced primary with a new address never contacted the old voters
 
-**Found by** an independent tester (a model), operator part.
+**Found by** an independent check (operator).
 
 **How it showed.** A read replica restarted at another address before or after its `FAILOVER FORCE`. The surviving voter
 never learned of the forced history, and later formed a second cluster with two recreated voters.

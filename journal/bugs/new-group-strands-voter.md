@@ -1,6 +1,6 @@
 # A voter of a restored or moved group took its primary for another cluster
 
-**Found by** two independent testers (models), operator and history parts.
+**Found by** two independent checks (operator and history).
 
 **How it showed.** Three voters were each restored from their own backup. The two with earlier ones never joined, so no write was
 accepted. And after all voters had moved, one that was killed while it caught up never rejoined.
@@ -12,7 +12,7 @@ primary's. The entries that the moved voter had received since the move had the 
 be of one cluster, and a formation is refused otherwise. The coordinator also tells every participant up to which entry the log
 belongs to the former cluster.
 
-A third tester found that a moved voter, killed within 50 ms of its first commit, refused its own directory. That commit named only
+A third check found that a moved voter, killed within 50 ms of its first commit, refused its own directory. That commit named only
 its old address, which passed for a foreign backup. The check now spares a directory that is known to have moved.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # A new primary listed no replicas
 
-**Found by** an independent tester (a model) that tested the stock clients.
+**Found by** an independent check that tested the stock clients.
 
 **How it showed.** For up to 100 ms after a failover, the new primary gave an empty `SENTINEL REPLICAS`. A node-redis client that asked
 then, and subscribed after the `+slave` events, failed every read until the next event.

@@ -1,6 +1,6 @@
 # Node lists filled the link of a primary that did not accept writes
 
-**Found by** a developer (a model), in a run of three voters and 100 replicas on links of 50 Mbit/s, on an overloaded machine.
+**Found** in a run of three voters and 100 replicas on links of 50 Mbit/s, on an overloaded machine.
 
 **How it showed.** After a follower was killed, the primary lost its leadership, and the lags grew for over a minute. Polls timed out on
 every replica, and so did those of the remaining follower.

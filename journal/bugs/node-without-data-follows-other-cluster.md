@@ -1,6 +1,6 @@
 # A node without data followed or advertised another cluster
 
-**Found by** an independent tester (a model) of consensus and membership. A developer found the last case by reading the code.
+**Found by** an independent check of consensus and membership. The last case came from reading the code.
 
 **How it showed.** In the first five cases, a node of another cluster ran at a former voter's address.
 
@@ -43,7 +43,7 @@ an empty directory, unless that start adds a new address to its flags.
 
 ## Faults of that fix
 
-**Found by** an independent tester (a model) of the fixes for reused addresses and aliases. The first four rows are regressions. The rules here replace those above where they differ.
+**Found by** an independent check of the fixes for reused addresses and aliases. The first four rows are regressions. The rules here replace those above where they differ.
 
 | How it showed | Cause | Fix | Test in `test_reused_addresses.py` |
 |---|---|---|---|
@@ -54,10 +54,10 @@ an empty directory, unless that start adds a new address to its flags.
 | With a new seed and a running former cluster, the first primary to answer won | Both were acceptable | A known voter that answers wins, as it does for a replica with a checkpoint | `test_stay_with_a_running_primary_despite_a_new_seed` |
 | One seed of the original beat three replicas of a backup that ran at a voter's address | They passed for the replicas of an emptied primary | An address that two answering clusters list is probed | `test_count_the_replica_of_a_new_cluster_at_a_listed_address` |
 
-The fifth rule first required a voter that leads. The next tester showed that an election during a resync then released a running replica to a reused seed.
+The fifth rule first required a voter that leads. The next check showed that an election during a resync then released a running replica to a reused seed.
 `test_stay_with_a_cluster_that_has_a_voter_but_no_primary` covers that.
 
-**What failed.** The tester expected the new seed to win in the fifth row. Letting the flags decide did that in 6 of 6 starts, but then 6 of 6 replicas with unchanged flags
+**What failed.** The check expected the new seed to win in the fifth row. Letting the flags decide did that in 6 of 6 starts, but then 6 of 6 replicas with unchanged flags
 left their healthy cluster for a primary at a reused seed. So did the fix of the second row alone. After a second restart the two cases have equal disks and flags, unless
 the stored format changes. So the manual says to empty the directory.
 
@@ -65,7 +65,7 @@ the stored format changes. So the manual says to empty the directory.
 
 - A silent seed that could cause a tie still delays a replica by 0.6 s, or 1.2 s after a redirect. Stopping at half of the seeds gave 0.05 s, but a replica with one
   seed in each of two clusters then followed the first to answer, which is worse.
-- A seed with a round trip of over 0.2 s counts as silent. Leaving the handshake out of the timeout (`probe_peer_once`) fixed the tester's case, but raised the delay above
+- A seed with a round trip of over 0.2 s counts as silent. Leaving the handshake out of the timeout (`probe_peer_once`) fixed the check's case, but raised the delay above
   from 1.2 s to 4.1 s. Any timeout leaves a distance at which a healthy seed equals a stopped one.
 - A cluster that lists most seeds as its voters wins without a probe, even if another cluster runs at one of them, or another seed lists this node as a voter.
   Waiting for those probes is the delay of the fourth row.

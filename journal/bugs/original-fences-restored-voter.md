@@ -1,6 +1,6 @@
 # The original cluster fenced a voter of a restored one
 
-**Found by** an independent tester (a model), operator part.
+**Found by** an independent check (operator).
 
 **How it showed.** A restored cluster added a voter at an address that the original still listed. Once that voter restarted with the current
 `--voters`, as the manual advises, the original's primary fenced it, and the restored cluster refused writes.
@@ -12,7 +12,7 @@ field: the voters that a leader has announced to such a node omit the node itsel
 
 **Cost.** None. A second cluster of empty first voters is still fenced, since none of them has been a replica.
 
-**Two more ways**, which a developer found with a group that starts directly on a backup:
+**Two more ways**, found with a group that starts directly on a backup:
 
 - A voter that began empty, or lost its disk, had never been a read replica, and was fenced. A node that has fetched its data from a leader is
   now fenced only if all its voters are the claimant's. So a mistaken group with a voter that the claimant lacks goes on if each of its members has had to fetch its data.

@@ -1,6 +1,6 @@
 # A paused replica kept its upstream node from purging the log
 
-**Found by** an independent tester (a model) that checked histories of requests.
+**Found by** an independent check that checked histories of requests.
 
 **How it showed.** With `--log-retention 16mb` and one paused replica, the primary held 572 MiB of log 30 s after `SAVE`.
 

@@ -1,6 +1,6 @@
 # A queued write could outlive its leadership
 
-Found by an independent tester (a model), by reading.
+Found by an independent check, by reading.
 
 **How it could show.** The pipeline is blocked while its node loses the leadership and gains it again. Writes from the first leadership then run after those that another primary acknowledged meanwhile.
 

@@ -1,6 +1,6 @@
 # Transient read errors at a start lost acknowledged writes
 
-**Found by** an independent tester (a model) of recovery. 5be1392 introduced it, so no release has it.
+**Found by** an independent check of recovery. 5be1392 introduced it, so no release has it.
 
 **How it showed.** Reads failed with EIO for 6 to 20 s while a node started. No byte was damaged.
 

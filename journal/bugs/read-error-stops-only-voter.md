@@ -1,6 +1,6 @@
 # A transient read error stopped the only voter until a restart
 
-**Found by** an independent tester (a model) of the operator's tools.
+**Found by** an independent check of the operator's tools.
 
 **How it showed.** Reads failed with `EIO` for 3 s on a lone primary in disk mode. It answered `LOADING` for good, and the manual's advice
 for that state, to restore a backup, would have dropped writes that a restart brings back.

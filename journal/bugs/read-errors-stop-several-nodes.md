@@ -1,6 +1,6 @@
 # Read errors stopped all voters until a restart, or one node at every start
 
-**Found by** an independent tester (a model) of storage.
+**Found by** an independent check of storage.
 
 **How it showed.**
 

@@ -1,6 +1,6 @@
 # Reads stalled a sliced record for minutes
 
-Found by an independent tester (a model): large records. A regression of the fix of [bug 67](67-one-client-stalls-others.md).
+Found by an independent check: large records. A regression of the fix of [bug 67](67-one-client-stalls-others.md).
 
 **How it showed.** Replacing a text of 4 MB took 123 s in place of 2 s while two clients searched. With the readers on both followers, the primary lost its quorum.
 

@@ -1,6 +1,6 @@
 # A rebuilt replica ignored later raises of the effort
 
-**Found by** an independent tester (a model), as a lead from reading the code.
+**Found by** an independent check, as a lead from reading the code.
 
 **How it showed.** A replica that had once measured its rebuilt graph kept that level when the primary raised its own, for example for a
 mass delete or for queries that another node had sampled.

@@ -1,6 +1,6 @@
 # An index above 65% of the limit could not be recreated
 
-Found by an independent tester (a model): memory and disk limits.
+Found by an independent check: memory and disk limits.
 
 **How it showed.** `FT.DROPINDEX` and the same `FT.CREATE` on an index at 75% of `--max-memory` left the backfill paused at under half, and every write got `OOM`.
 

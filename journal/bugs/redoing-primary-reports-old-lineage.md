@@ -1,6 +1,6 @@
 # A primary that redid its log reported the lineage of its checkpoint
 
-**Found by** an independent tester (a model) of consensus, in the fixes for restores and forced failovers.
+**Found by** an independent check of consensus, in the fixes for restores and forced failovers.
 
 **How it showed.** A forced or restored primary restarted before its next checkpoint. During its redo, a
 node of the old history served abandoned writes as current, or replaced its files without keeping them.

@@ -1,6 +1,6 @@
 # Nothing named a voter's rejected certificate
 
-**Found by** an independent tester (a model) of the guards.
+**Found by** an independent check of the guards.
 
 **How it showed.** A voter restarted with an expired or foreign certificate. It said that it was catching up, for good, and no log or `detail` had the cause.
 

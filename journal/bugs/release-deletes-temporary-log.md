@@ -1,6 +1,6 @@
 # An earlier release deleted a running replica's temporary log
 
-**Found by** an independent tester (a model) of syncs, in the fix for
+**Found by** an independent check of syncs, in the fix for
 [shared backup directories](13-shared-backup-directory.md).
 
 **How it showed.** A replica of the previous release started on the same host, and a new one without

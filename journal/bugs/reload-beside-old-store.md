@@ -1,6 +1,6 @@
 # A reload beside the old store got the only voter killed
 
-Found by an independent tester (a model): recovery and forced failovers.
+Found by an independent check: recovery and forced failovers.
 
 **How it showed.** In a 1 GiB cgroup, a lone primary that found a damaged vector during `BACKUP` was killed while it reloaded its files. The fix of bug 40 had introduced that reload.
 

@@ -1,6 +1,6 @@
 # A `remote` replica stores the vectors that it redoes
 
-Found by an independent tester (a model): recorded histories, sync and holders.
+Found by an independent check: recorded histories, sync and holders.
 
 **How it showed.** An index got 40,000 vectors of 1,536 dimensions during a replica's first stage. That replica used 266 MB, and one that ran throughout 32 MB.
 

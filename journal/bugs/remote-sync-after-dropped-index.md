@@ -1,6 +1,6 @@
 # A `remote` replica cannot sync after `FT.DROPINDEX`
 
-Found by an independent tester (a model): recorded histories, sync and holders.
+Found by an independent check: recorded histories, sync and holders.
 
 **How it showed.** With 20,000 vectors of 1,536 dimensions in a dropped index, a replica that used 6 MB needed 116 MB after a restart, and refused every sync at `--max-memory 80mb`.
 

@@ -1,6 +1,6 @@
 # A removed voter never served once the voters that it knew were gone
 
-**Found by** an independent tester (a model) of recovery and the operator's tools.
+**Found by** an independent check of recovery and the operator's tools.
 
 **How it showed.** A voter was stopped and removed, and all others were replaced. With the current voters in `--replica-of`, it still waited for the old ones.
 
@@ -8,7 +8,7 @@
 
 **Fix.** When a known voter is silent, it takes the voters from any seed that knows of a later commit in its cluster. Their primary makes it a read replica.
 
-**What failed.** The first version used the seeds only when no known voter answered. An independent tester (a model) of consensus and membership showed that two
+**What failed.** The first version used the seeds only when no known voter answered. An independent check of consensus and membership showed that two
 removed voters then kept each other waiting, as did a node of another cluster at a former voter's address.
 
 **Cost.** None beyond [the probes of the seeds](voters-ignore-forced-seed.md).
@@ -18,7 +18,7 @@ removed voters then kept each other waiting, as did a node of another cluster at
 
 ## All former addresses answer
 
-**Found by** an independent tester (a model) of consensus and membership.
+**Found by** an independent check of consensus and membership.
 
 **How it showed.** Unrelated primaries ran at the addresses of all former voters, so none was silent, and the node waited for good. The regression test, with two voters,
 showed worse: the node fenced the unrelated primary, formed a group on its stale log, and served it.

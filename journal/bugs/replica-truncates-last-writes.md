@@ -1,6 +1,6 @@
 # A replica gave up its last writes for a primary with an old disk
 
-**Found by** a developer, from a lead of an independent tester (a model).
+**Found** from a lead of an independent check.
 
 **How it showed.** A replica crashed, and its lone primary returned with a disk that lacked the last writes. The replica had them
 in its log, and so held the only copy. It truncated them and followed.

@@ -1,6 +1,6 @@
 # An old disk leads alone if the later voters have the addresses of removed ones
 
-**Found by** an independent tester (a model), in [the fix for the current `--voters`](old-disk-ignores-voters-flag.md). It is open.
+**Found by** an independent check, in [the fix for the current `--voters`](old-disk-ignores-voters-flag.md). It is open.
 
 **How it shows.** A adds B and C, removes them, and adds voters at those addresses again. It restarts with `--voters A,B,C` and a disk from between the
 removal and the second addition, while B and C are unreachable. It acknowledges writes until they reach it.

@@ -1,6 +1,6 @@
 # `SAVE` confirmed a checkpoint with a damaged vector file
 
-**Found by** an independent tester (a model) of the operator's tools, as a lead.
+**Found by** an independent check of the operator's tools, as a lead.
 
 **How it showed.** A lone primary's vector file was damaged while the node ran with intact memory. `SAVE` succeeded and purged the log.
 After the next restart the node had no usable copy.

@@ -1,6 +1,6 @@
 # Effort levels that a scan replaced counted as having no misses
 
-**Found by** an independent tester (a model), as a lead from reading the code.
+**Found by** an independent check, as a lead from reading the code.
 
 **How it showed.** An index that was calibrated while a scan was cheaper than its level reported `measured_recall` 1 after it had grown
 by a tenth and its searches had become traversals, until the probes were repeated.

@@ -1,6 +1,6 @@
 # Ordinary searches scanned the index beside clusters of long vectors
 
-Found by an independent tester (a model), whose part was the fix for [unevenly scaled vectors](unevenly-scaled-vectors.md).
+Found by an independent check, of the fix for [unevenly scaled vectors](unevenly-scaled-vectors.md).
 
 **How it showed.** Under `IP`, 300 near-duplicates of norm 4 among 500,000 unit vectors made the mean search 17 times as expensive as in 0.2.0. With 100 clusters
 of unequal norms, `KNN` cost more than an exact search. Queries beside well-separated clusters cost about as much as one, under every metric. No answer was wrong.
@@ -41,9 +41,9 @@ With a filter that half of the vectors match, the scans beside clusters fell fro
 
 ## What failed
 
-- No slack in the lifted traversal of a long hub. An independent tester (a model) of this fix showed that it lowered the filtered recall beside long placeholders from 0.991 to 0.771.
+- No slack in the lifted traversal of a long hub. An independent check of this fix showed that it lowered the filtered recall beside long placeholders from 0.991 to 0.771.
   It was undone, so cause 3 is open, and `rarely_scan_beside_a_long_hub` is expected to fail. The test of the tight cluster now allows 6 scans instead of none.
-- The limit of the width past a long hub. That tester showed that it lowered the recall beside long near-duplicates from 0.96 to 0.77. Only its script shows that: an in-process test of such data missed nothing either way.
+- The limit of the width past a long hub. That check showed that it lowered the recall beside long near-duplicates from 0.96 to 0.77. Only its script shows that: an in-process test of such data missed nothing either way.
 - Comparing long points in their stored order. They are sorted by norm, so successive ones were only 1.2 to 1.5 times as far apart as the others.
 - Measuring a long hub's slack from the origin of ordinary vectors left 3 scans of 11.
 - A fourfold limit on the width of a lifted beam without codes left 2 to 7 scans beside clusters, and all filtered ones.
@@ -59,7 +59,7 @@ Without codes it also reads the norms of 256. A node that lacks those vectors fe
 The lifted traversal past a whole cluster keeps its slack, which can include many other clusters. A query beside clusters therefore measures 10,000 to 15,000 nodes
 at an effort of 64. That does not grow with the index, but in a small one it costs about as much as an exact search.
 
-That tester also found two cases of low recall under `IP` that predate this fix, for a kind of query that is too rare to raise the effort. With a filter beside ten large groups of long near-duplicates it was 0.64 to 0.85; probably only four
+That check also found two cases of low recall under `IP` that predate this fix, for a kind of query that is too rare to raise the effort. With a filter beside ten large groups of long near-duplicates it was 0.64 to 0.85; probably only four
 hubs are lifted. In a topic whose dominant element has three values it was 0.28; probably the long points share one value, and pass for a tight cluster. There was no time to try a fix.
 `tests/known_issues/test_long_groups.py` has their expected failures.
 

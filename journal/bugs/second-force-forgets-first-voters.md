@@ -1,6 +1,6 @@
 # After a second `FAILOVER FORCE` nobody contacted the first primary
 
-**Found by** an independent tester (a model), storage part.
+**Found by** an independent check (storage).
 
 **How it showed.** A lone primary was killed and a replica forced; that was killed and its replica forced. The first primary
 then restarted, and both acknowledged writes.

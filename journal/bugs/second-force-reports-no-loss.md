@@ -1,6 +1,6 @@
 # `FAILOVER FORCE` claimed every write after the other voter had been forced
 
-**Found by** an independent tester (a model) of recovery and the operator's tools.
+**Found by** an independent check of recovery and the operator's tools.
 
 **How it showed.** Of two voters, one was paused and the other forced. That one acknowledged 100 writes and was killed. The first resumed, was forced,
 and replied that every acknowledged write is present.

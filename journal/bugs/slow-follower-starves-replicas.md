@@ -1,6 +1,6 @@
 # A follower that sent slowly starved all read replicas
 
-**Found by** an independent tester (a model) that attacked the fix for [the stream tree](57-stream-tree-collapse.md). The release has it too.
+**Found by** an independent check of the fix for [the stream tree](57-stream-tree-collapse.md). The release has it too.
 
 **How it showed.** With one follower left, whose outgoing link carried half of the stream, the replicas' lag grew without end.
 
@@ -9,7 +9,7 @@
 **Fix.** Once every current follower has fed a child too slowly, the primary offers what remains of two streams after its followers. More was
 rejected: a primary whose link fits two streams would delay its commits. So replicas still lag if two followers both send slowly.
 
-The tester also noted that large batches make a growing lag fall now and then, which reset the count of stalled reviews. The count now
+The check also noted that large batches make a growing lag fall now and then, which reset the count of stalled reviews. The count now
 compares with the lag at its start.
 
 **Tests.** `use_the_primary_if_its_only_follower_sends_slowly` and `replace_slow_top_relays_although_each_large_batch_lowers_the_lag` in

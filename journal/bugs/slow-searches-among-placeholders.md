@@ -7,5 +7,5 @@ placeholders scans its matches. With half or more placeholders a field may get n
 
 **Fix.** None. Omitting the vector field, instead of writing a placeholder, avoids it.
 
-**Test.** `read_few_vectors_when_the_results_are_among_thousands_of_equal_ones` in `crates/graph/tests/graph/hubs.rs` is expected to
-fail. It counts full vectors, because no promise gives a limit for the latency.
+**Test.** `read_few_vectors_when_the_results_are_among_thousands_of_equal_ones` in `crates/graph/tests/graph/hubs.rs` passes since
+the [coarse traversal](../coarse-traversal.md), for equal vectors; near-duplicates and half of an index remain slow. It counts full vectors, because no promise gives a limit for the latency.

@@ -1,6 +1,6 @@
 # Small cosine distances were mostly rounding error
 
-Found as two leads by independent testers (models).
+Found as two leads by independent checks.
 
 Vectors with a common offset of 1,000 had a recall of 0.915 under `COSINE`. `VECTOR_RANGE 0` missed 45% of the
 self-matches at magnitudes of 1e-25 and 1e30.

@@ -1,6 +1,6 @@
 # Small inner products tied in the score
 
-Found as a lead by an independent tester (a model), whose part was search.
+Found as a lead by an independent check, of search.
 
 **How it showed.** Under `IP`, 20,000 vectors and queries of norm 0.0001 had a recall of 0.001, in exact searches too.
 

@@ -1,6 +1,6 @@
 # Stalled uploads refused other clients' large requests for good
 
-**Found by** an independent tester (a model), as a lead from the code.
+**Found by** an independent check, as a lead from the code.
 
 **How it showed.** With a client budget of 128 MiB, four clients each began a request of 28 MiB and paused. Every request of 30 MiB then got
 `OOM` for as long as they stayed connected. A `MULTI` of that size without its `EXEC` did the same.

@@ -1,6 +1,6 @@
 # Voters that had taken one another's addresses did not resume, or formed a second cluster
 
-**Found by** two independent testers (models), history and operator parts.
+**Found by** two independent checks (history and operator).
 
 **How it showed.** Two of three voters restarted with each other's directory, as pods do that get each other's addresses. All three waited
 with "the voters have lost their logs", also after the directories were swapped back. If the two were the first voters of a cluster that had

@@ -1,6 +1,6 @@
 # redisvl's filter for a tag with a backtick was refused
 
-Found by an independent tester (a model).
+Found by an independent check.
 
 **How it showed.** redisvl escapes all punctuation in a tag but the backtick. Its filter for such a tag got a syntax error.
 

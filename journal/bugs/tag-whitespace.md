@@ -1,6 +1,6 @@
 # A tag with a tab matched the tag with a space
 
-Found by an independent tester (a model): clients and connectors.
+Found by an independent check: clients and connectors.
 
 **How it showed.** redisvl escapes only spaces. Its filter for `red<TAB>shoes` found, and deleted, the documents tagged `red shoes`.
 

@@ -1,6 +1,6 @@
 # A write that had timed out overwrote its client's later write
 
-Found by an independent tester (a model), whose part was clients and connectors.
+Found by an independent check, of clients and connectors.
 
 **How it showed.** redis-py at its defaults set a field to `reserved`, then to `sold`. Both calls succeeded, and a second later the field was `reserved` for good.
 It took a write queue that was full for over 5 s, or a primary that was paused for 6.5 s. During a bulk load up to 14 of 40 clients then lost their last acknowledged value, and a single client with a 300 KB document did every time.
@@ -15,28 +15,28 @@ its client could have given up: 80 ms after its pipeline arrived. The check and 
 The probe for a reset and its 100 ms are gone. Behind HAProxy with TLS, 11 of 1,595 timeouts still overwrote, and none of 2,112 after two changes:
 the check first lets the event loop refresh the socket's readiness, and input that is read while the node accepts no writes counts as very late.
 
-**What failed.** Two fixes tried to tell a timeout from a half-close, and an independent tester (a model) broke each within half an hour.
+**What failed.** Two fixes tried to tell a timeout from a half-close, and an independent check broke each within half an hour.
 
 | Attempt | How it broke |
 |---|---|
 | A reset decides if there is a reply to send; otherwise 80 ms of silence before the close | HAProxy acknowledges replies to a closed client. asyncio ends TLS and sends no FIN. The close waits behind a request of 130 KB. A `+QUEUED` ends the silence. |
 | 80 ms between the last request and the close decide, with special cases for TLS and for input that is read late | ioredis sends until its timeout, so there is no such gap. The TLS alert hides the age of the request. And `nc -N` and `socat` lost writes without any fault, which the release had applied. |
 
-A fourth tester found four faults in the first form of the check for conflicts. It yielded for every conflicting write, which made pipelines on a shared key 20 times slower; it now does so every 5 ms.
+A fourth check found four faults in the first form of the check for conflicts. It yielded for every conflicting write, which made pipelines on a shared key 20 times slower; it now does so every 5 ms.
 It counted idle time as waiting, so clients that closed at once lost writes to shared keys. It missed a timeout in the last 80 ms of a pause; a timer now detects pauses. And it did not read ahead while a
 bulk load held the client budget. One refusal also refused the rest of the pipeline, which cost two parallel imports with one shared counter 80% of their rows.
 
 A fifth found that a request which arrives with the end of a TLS handshake had no arrival time, because the socket was never readable for it. Any earlier write to its key then counted as a conflict,
 and 2 to 6 of 50 clients that closed at once behind HAProxy got the error. The time is now also taken after such a read.
 
-A sixth, whose part was recorded histories, found three more. A proxy that adds TLS holds the request until a paused node finishes the handshake, so the timed-out write looked new, and overwrote the later one. The handshake's duration now counts toward the age of the first
+A sixth, of recorded histories, found three more. A proxy that adds TLS holds the request until a paused node finishes the handshake, so the timed-out write looked new, and overwrote the later one. The handshake's duration now counts toward the age of the first
 input. With half of the client budget in use the node read nothing ahead, and so missed the end of TLS; under TLS it now does until 80% are. And directly after a pause all input counted as late, so one client's successive `nc -N` writes refused each other. No input is now older than its connection, whose age the kernel reports.
 
 Its random test, which pauses a TLS primary every 60 to 200 ms, also lost 18 later writes in 11,400 timeouts: a pause fell inside the check for the end of the input. A check that took over 40 ms is now repeated, at most twice.
 That left 1 loss in 11,600, whose cause is unknown. Two directed scripts failed to place a pause inside the check, so this part has no regression test.
 
 A seventh saw 1 such loss in 4,557, and three regressions. Idle time before the first byte counted as handshake, so `slow_producer | nc -N` was refused; so was every TLS client at a round trip of 100 ms. Only a TLS handshake that the
-node itself has delayed counts now, from its first byte. And reading 32 KiB ahead at any budget evicted a quarter of 1,200 plain clients; that gave way to the limit of 80%. Only the tester's scripts show these last two.
+node itself has delayed counts now, from its first byte. And reading 32 KiB ahead at any budget evicted a quarter of 1,200 plain clients; that gave way to the limit of 80%. Only the check's scripts show these last two.
 The price of the first change: behind an overloaded HAProxy that adds TLS, 8% of the timeouts on new connections still overwrite, against 2 to 6% with the whole handshake counted, and 20% before either. Such a delay looks like a round trip.
 So does a timeout below the proxy's round trip, as an eighth showed. `test_refuse_an_overtaken_write_whose_tls_handshake_the_proxy_delayed` is expected to fail.
 

@@ -9,7 +9,7 @@ Noted during the fixes of [bug 43](43-text-kills-voters.md) and the other memory
 **Fix.** The free space of a tmpfs is at most the memory that is left, so the reserve for the next checkpoint holds in memory. The free memory
 leaves out the `shmem` of the limiting cgroup, or of the machine. Other users of the same tmpfs count only if they share that limit.
 
-**Replicas.** An independent tester (a model) of the storage and replica fixes had a replica with 534 MB of data killed in 1 GiB, at each of
+**Replicas.** An independent check of the storage and replica fixes had a replica with 534 MB of data killed in 1 GiB, at each of
 three starts. Only the log and `BACKUP` asked for the free space. A checkpoint, a sync and the vector files relied on `ENOSPC`, which a tmpfs that is
 larger than the cgroup never returns. `BlockFile`, which writes them all, now returns that error itself before a file on a tmpfs outgrows the memory.
 

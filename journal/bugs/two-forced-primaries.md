@@ -1,6 +1,6 @@
 # Two forced primaries stayed primaries on a healthy network
 
-**Found by** an independent tester (a model), history part.
+**Found by** an independent check (history).
 
 **How it showed.** A read replica was forced and lost. Another, which had been down, was forced. The first returned, and both
 acknowledged writes for good, although each named the other in `--replica-of` and both reached the old primary.

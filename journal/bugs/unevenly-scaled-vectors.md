@@ -1,6 +1,6 @@
 # Queries that ignore the dominant elements had a low recall
 
-Found by an independent tester (a model), whose part was search.
+Found by an independent check, of search.
 
 **How it showed.** The stored vectors had an appended price, or a part with 10 to 25 times the weight, and the queries were zero there. Filtered `KNN` had a
 recall of 0.30 to 0.47, the first unfiltered queries 0.36 and ranges 0.86, while `measured_recall` was 0.999 or more.
@@ -35,7 +35,7 @@ Recall before and after, at the least effort of the default target, on 30,000 ve
 
 The variance of the errors is 0.06 to 0.16 of that of the sampled distances for random queries on MiniLM, and mostly over 0.3 for the 16 elements. Hence the limit of 0.25.
 
-A second independent tester (a model) gave the dominant part to one topic of 1.2 to 1.5% of the vectors, too few for five sampled points. The long entry points
+A second independent check gave the dominant part to one topic of 1.2 to 1.5% of the vectors, too few for five sampled points. The long entry points
 now stand for such a group. With a price, `KNN`, filtered `KNN` and ranges rose from 0.822, 0.944 and 0.858 to 0.991, 0.996 and 0.991. With a heavier part they rose
 from 0.943, 0.996 and 0.989 to 1. Both checks of norms also made ordinary searches scan, and were [replaced](scans-beside-long-clusters.md).
 

@@ -1,6 +1,6 @@
 # A pause of writes without a known cause
 
-Found by the developers' own long runs, on a machine with a load average of 300 or more. It lost no write and gave no wrong answer. Open.
+Found in long runs, on a machine with a load average of 300 or more. It lost no write and gave no wrong answer. Open.
 
 A recorded history with five voters had no write for 6.3 s in a partition in which the primary kept two followers. It showed once, after Raft's clock had begun to scale with the round trip, so it may be a regression of that change.
 

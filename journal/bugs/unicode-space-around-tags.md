@@ -1,6 +1,6 @@
 # A non-ASCII space hid a tag, and a byte order mark cancelled a negation
 
-Found as leads by an independent tester (a model), whose part was commands and clients.
+Found as leads by an independent check, of commands and clients.
 
 **How it showed.** With ideographic spaces, `@tags:{東京　|　大阪}` and `@tags:{$a　|　$b}` matched nothing. A query that was read from a file with a
 byte order mark, and began with `-inn`, returned exactly the documents that it excludes.
@@ -10,7 +10,7 @@ byte order mark, and began with `-inn`, returned exactly the documents that it e
 **Fix.** One function defines space for both: Unicode's white space, zero-width spaces, the byte order mark and direction marks. Stored tags are trimmed in
 the same way, so that a value with a trailing no-break space is found with or without it. Other invisible characters stay, because they tell emoji apart.
 
-An independent tester (a model) who tried to break that found that a blank item, as in redisvl's `{red|　}`, had become a syntax error, and that a number, a name or a keyword
+An independent check that tried to break that found that a blank item, as in redisvl's `{red|　}`, had become a syntax error, and that a number, a name or a keyword
 still took in the space after it. Both are fixed. A zero-width space between a word and a `-` still makes a hyphen, which is what the user sees.
 
 **Cost.** Two tags that differ only in such space at their ends are now one. No format changes, because a node builds its filter indexes when it loads.

@@ -1,6 +1,6 @@
 # A non-ASCII space or comma turned AND into a phrase, and inverted a negation
 
-Found by an independent tester (a model): commands and clients.
+Found by an independent check: commands and clients.
 
 **How it showed.** With the ideographic space that a Japanese input method types, `東京　ホテル` missed `東京駅の近くのホテル`, and `東京　-ホテル` returned exactly the documents that it excludes. A pasted no-break space did the same.
 

@@ -1,6 +1,6 @@
 # Voters that had moved waited for an unmoved one, which waited for their old addresses
 
-**Found by** a developer, while fixing a find of an independent tester (a model).
+**Found** while fixing a find of an independent check.
 
 **How it showed.** Some voters got new addresses, and all got the new `--voters`. If only an unmoved one had the latest log, no
 group formed without `FAILOVER FORCE`.

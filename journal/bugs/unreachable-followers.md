@@ -1,6 +1,6 @@
 # Replicas that reached no follower streamed from one another
 
-**Found by** a developer who followed the lead of an independent tester (a model): replicas that reached only the primary lagged by 24 s.
+**Found** by following the lead of an independent check: replicas that reached only the primary lagged by 24 s.
 
 **How it showed.** Three voters and six replicas, with proxies that dropped the replicas' traffic to the followers. After 9 s one replica
 streamed from the primary. At 31 s it moved to another replica, the streams formed a cycle, and all lagged until the run ended 14 s later. If the replicas could

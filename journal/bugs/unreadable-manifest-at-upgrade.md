@@ -1,6 +1,6 @@
 # A read error at the first start after an upgrade blocked every later start
 
-**Found by** an independent tester (a model) of the operator's tools. It was a regression of an earlier fix, which let a node start with an unreadable manifest.
+**Found by** an independent check of the operator's tools. It was a regression of an earlier fix, which let a node start with an unreadable manifest.
 
 **How it showed.** Reads of the manifest failed while a directory of 0.2.0 was first opened. Every later start exited with the advice to restore
 a backup. If the log began at the checkpoint, the node silently became a new cluster instead.

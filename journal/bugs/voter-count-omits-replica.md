@@ -1,6 +1,6 @@
 # `voter_count` omitted a voter that ran as a read replica
 
-**Found by** an independent tester (a model), operator part.
+**Found by** an independent check (operator).
 
 **How it showed.** A voter that `VOTER ADD` had added restarted without `--data-dir`, or in remote mode, and could not vote. `voter_count` fell together with
 `voting_voter_count`, so the documented alert stayed silent.

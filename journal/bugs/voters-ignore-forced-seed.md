@@ -1,6 +1,6 @@
 # Superseded voters formed a group although their seed had been forced
 
-**Found by** a developer, while reproducing [a wrong reply of `WAIT`](wait-counts-forced-history.md).
+**Found** while reproducing [a wrong reply of `WAIT`](wait-counts-forced-history.md).
 
 **How it showed.** A replica was down while the voters were replaced, and was then forced. The new voters restarted, with that replica in their
 `--replica-of`. They polled it, formed a group all the same, and acknowledged writes on a healthy network. Neither primary ever yielded.
@@ -21,7 +21,7 @@ a removed node that leads on an old disk [must not be asked](identity-follow-ups
 
 ## A seed under another name
 
-**Found by** an independent tester (a model) of consensus and membership.
+**Found by** an independent check of consensus and membership.
 
 **How it showed.** With `localhost` in `--replica-of`, where the forced node advertised `127.0.0.1`, the superseded voter led again. Both acknowledged writes.
 
@@ -37,7 +37,7 @@ voter, in `FAILOVER FORCE`, in a forced primary's announcements, and in the chec
 
 ## An inherited alias
 
-**Found by** an independent tester (a model) of the fixes for reused addresses and aliases.
+**Found by** an independent check of the fixes for reused addresses and aliases.
 
 **How it showed.** After a force, the leadership moved to an added voter, or the forced node restarted with other flags. The superseded voter, which was known only by an
 alias, returned and acknowledged writes beside the new primary.

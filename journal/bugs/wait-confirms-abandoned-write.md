@@ -1,6 +1,6 @@
 # `WAIT` confirmed a write that `FAILOVER FORCE` had abandoned
 
-**Found by** an independent tester (a model), history part.
+**Found by** an independent check (history).
 
 **How it showed.** A client waited for the only replica, which was down. The primary was paused, the replica was forced, and the primary
 resumed. `WAIT` replied 1, although no other node ever had the write.

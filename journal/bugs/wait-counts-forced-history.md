@@ -1,6 +1,6 @@
 # `WAIT` counted nodes of a forced history
 
-**Found by** an independent tester (a model), in [the first fix of `WAIT`](wait-confirms-abandoned-write.md).
+**Found by** an independent check, in [the first fix of `WAIT`](wait-confirms-abandoned-write.md).
 
 **How it showed.** A primary that `FAILOVER FORCE` had superseded restarted, and had not yet heard of that. `WAIT` counted a node that never had the write.
 
