@@ -131,32 +131,49 @@ impl<'a> FieldRules<'a> {
             );
             element_type = format.element_type;
         }
-        let is_finite = |float: f64| match element_type {
-            ElementType::Float16 => f16::from_f64(float).is_finite(),
-            ElementType::BFloat16 => bf16::from_f64(float).is_finite(),
-            ElementType::Float32 | ElementType::Float64 => (float as f32).is_finite(),
+        let result = match element_type {
+            ElementType::Float16 => {
+                pack_elements(floats, f16::from_f64, f16::is_finite, f16::to_le_bytes)
+            }
+            ElementType::BFloat16 => {
+                pack_elements(floats, bf16::from_f64, bf16::is_finite, bf16::to_le_bytes)
+            }
+            ElementType::Float32 => pack_elements(
+                floats,
+                |float| float as f32,
+                f32::is_finite,
+                f32::to_le_bytes,
+            ),
+            // Distances round each element to 32 bits.
+            ElementType::Float64 => pack_elements(
+                floats,
+                f64::from,
+                |float| (float as f32).is_finite(),
+                f64::to_le_bytes,
+            ),
         };
-        if let Some(index) = floats.iter().position(|&float| !is_finite(float)) {
-            return Err(InvalidElement {
+        result.map_err(|index| {
+            InvalidElement {
                 index,
                 value: floats[index],
                 type_name: element_type.get_name(),
             }
-            .into());
-        }
-        let floats = floats.iter().copied();
-        Ok(match element_type {
-            ElementType::Float16 => floats
-                .flat_map(|float| f16::from_f64(float).to_le_bytes())
-                .collect(),
-            ElementType::BFloat16 => floats
-                .flat_map(|float| bf16::from_f64(float).to_le_bytes())
-                .collect(),
-            ElementType::Float32 => floats
-                .flat_map(|float| (float as f32).to_le_bytes())
-                .collect(),
-            ElementType::Float64 => floats.flat_map(f64::to_le_bytes).collect(),
+            .into()
         })
+    }
+}
+
+/// Fails with the index of the first element that is not valid after its conversion.
+fn pack_elements<Element: Copy, const BYTES: usize>(
+    floats: &[f64],
+    convert: impl Fn(f64) -> Element,
+    is_valid: impl Fn(Element) -> bool,
+    to_bytes: impl Fn(Element) -> [u8; BYTES],
+) -> Result<Vec<u8>, usize> {
+    let elements = Vec::from_iter(floats.iter().copied().map(convert));
+    match elements.iter().position(|&element| !is_valid(element)) {
+        Some(index) => Err(index),
+        None => Ok(Vec::from_iter(elements.into_iter().map(to_bytes)).into_flattened()),
     }
 }
 

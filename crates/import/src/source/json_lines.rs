@@ -212,11 +212,16 @@ fn parse_floats(list: &str) -> Option<Vec<f64>> {
     if !list.bytes().any(|byte| matches!(byte, b'.' | b'e' | b'E')) {
         return None;
     }
-    // The parser of `std` rounds correctly, and that of `serde_json` does not.
-    let elements = list[1..list.len() - 1].split(',');
-    elements
-        .map(|element| element.trim_ascii().parse().ok())
-        .collect()
+    // This parser rounds correctly, which that of `serde_json` does not, and finds a number's end.
+    let (mut floats, mut rest) = (Vec::with_capacity(list.len() / 8), &list.as_bytes()[1..]);
+    while !rest.is_empty() {
+        rest = rest.trim_ascii_start();
+        let (float, length) = fast_float2::parse_partial(rest).ok()?;
+        floats.push(float);
+        // Skips the comma or the closing bracket.
+        rest = rest[length..].trim_ascii_start().get(1..)?;
+    }
+    Some(floats)
 }
 
 /// Writes `7.0` and `7e0` as `7`, as they come from Parquet. A number keeps the digits that a 64-bit
