@@ -148,6 +148,7 @@ impl ColumnBuffers {
                 other_values.byte_arrays.push(value.into());
             }
         }
+        let level_bytes = size_of::<i16>() * (1 + columns.len());
         let leaves = [keys].into_iter().chain(field_leaves);
         Self {
             leaves: leaves
@@ -155,7 +156,7 @@ impl ColumnBuffers {
                 .collect(),
             byte_count: documents
                 .iter()
-                .map(|document| document.count_bytes() + 2 * columns.len())
+                .map(|document| document.count_bytes() + level_bytes)
                 .sum(),
         }
     }
