@@ -13,11 +13,20 @@ importer on Arrow and the `redis` crate, with 89 further dependencies and a seco
 | A row over an existing hash | `DEL` and `HSET` in a transaction; `HSET` alone | `HSET`. A transaction applies the `DEL` even if an index refuses the `HSET`, which would lose the old document. |
 | Packed bytes of another length | Guess float32 or float64 from the length, as in 7eba2d3; refuse | Refuse. 768 float32 elements have the length of 384 float64 ones. |
 | Fields of a new index | Guess `TAG`, `TEXT` or `NUMERIC`; vectors only | Vectors only. A wrong guess costs memory on every node, and `FT.ALTER` adds fields later. |
-| An export's consistency | One position, from a checkpoint; `SCAN` with one transaction for each key | `SCAN`. It runs on any node and through a router, pins nothing, and its cursor survives a failover. A backup is the snapshot. |
+| An export's consistency | One position, from a checkpoint; `SCAN` with read transactions | `SCAN`. It runs on any node and through a router, pins nothing, and its cursor survives a failover. A backup is the snapshot. |
 | Expiry times | `PTTL` plus the client's clock; `PEXPIRETIME` | `PEXPIRETIME`, which nodes gained. `PTTL` shifts each time by the clocks' difference and the latency, so no two copies are equal. |
 | Parquet columns for hashes without a schema | A full first pass; one map column; columns from a sample, and a map for the rest | The last. It is lossless in one pass, and pandas sees ordinary columns. |
 | Vectors as lists | Every type; only `FLOAT32` | `FLOAT32`, which is what a list becomes without an index. Other types stay bytes, so an export imports equally with and without the indexes. |
 | Resuming one Parquet file | Rewrite the footer in place; join finished parts at the end | Parts. Joining copies column chunks without decoding, and costs twice the disk space. A directory avoids that. |
+
+**What each change gained**, alternating on a loaded 32-core machine:
+
+| Change | Before | After |
+|---|---|---|
+| An export reads a page in one transaction, and falls back on one for each key if the reply is too large. 100,000 small documents: | 10.3 and 13.2 s | 0.8 and 1.2 s |
+| The same for 20,000 documents of 768 dimensions | 1.7 and 2.6 s | 0.8 and 1.1 s |
+| Vectors are packed as arrays, not byte by byte. CPU time for a Parquet row of 768 dimensions: | 44 µs | 31 µs |
+| That, and floats are parsed in place, not after a split at commas. For a JSON row: | 140 µs | 103 µs |
 
 **Floats in JSON.** An import parses to 64 bits, since the index may be `FLOAT64`. An exhaustive run over all finite 32-bit floats found one
 magnitude, 7.038531e-26, whose shortest text changes when it is rounded twice. The export writes that one with 17 digits.

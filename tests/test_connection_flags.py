@@ -15,8 +15,10 @@ def test_use_tls_and_a_password_in_every_subcommand(cluster, password_file, tmp_
     # The load fills the socket's buffers, and the replies of the search span TLS records.
     for command in [
         "init",
-        "bench load --rows 3k --dimension 512",
+        "bench load --rows 1000 --dimension 1024",
         "bench search --seconds 0.2 -k 100 --return-fields --connections 4",
+        f"export {tmp_path}/a.parquet",
+        f"import {tmp_path}/a.parquet --progress-dir {tmp_path}",
         "status --json",
     ]:
         result = run_vecgraft(f"{command} {flags}", tmp_path)

@@ -87,6 +87,14 @@ def test_write_files_that_other_readers_parse(cluster, primary, tmp_path):
     assert "Imported 0" in run_command(f"import empty.parquet --address {router.address}", tmp_path)
 
 
+def test_export_a_page_that_exceeds_one_reply(cluster, tmp_path):
+    primary = cluster.start_primary(max_client_memory="16mb")
+    for index in range(20):
+        primary.execute("HSET", index, "f", "x" * (2 << 20))
+    run_command(f"export a.parquet --address {primary.address}", tmp_path)
+    assert pq.read_table(tmp_path / "a.parquet")["f"].to_pylist() == ["x" * (2 << 20)] * 20
+
+
 def test_refuse_an_export_with_a_missing_or_truncated_part(primary, tmp_path):
     write_documents(primary.connect(), create_products(100))
     run_command(f"export parts --format jsonl --part-rows 10 --address {primary.address}", tmp_path)
@@ -104,7 +112,7 @@ def test_resume_a_killed_export(cluster, primary, tmp_path, name):
     write_documents(primary.connect(), documents)
     proxy = cluster.create_proxy(primary)
     # A Parquet export first reads over 4,096 documents for its columns.
-    proxy.pause_byte_count = 5_500_000 if name == "a.parquet" else 2_000_000
+    proxy.pause_byte_count = 5_000_000 if name == "a.parquet" else 2_000_000
     command = f"export {name} --part-rows 100 --address"
     with start_command(f"{command} {proxy.address}", tmp_path):
         wait_until((tmp_path / f"{name}.partial/part-00001").with_suffix(name[1:]).exists, "parts")

@@ -103,6 +103,9 @@ impl Connection {
             }
             match self.input.fill_from(&mut self.stream) {
                 Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {
+                    bail!("no reply from {}: timed out", self.address)
+                }
                 result => result.with_context(|| format!("no reply from {}", self.address))?,
             }
         }

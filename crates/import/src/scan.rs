@@ -2,8 +2,7 @@
 //!
 //! Invariant: the fields and the expiry time of a document come from one transaction.
 
-use crate::session::receive_success;
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use std::time::SystemTime;
 use vecgraft_client::resp::{Reply, encode_command, get_error_prefix, parse_number};
@@ -87,47 +86,83 @@ impl Scanner {
             bail!("expected [cursor, keys] from SCAN, got {reply:?}");
         };
         page.next_cursor = Some(parse_number(next_cursor.get_bytes()?)?).filter(|&next| next != 0);
-        let expiry_command: &[u8] = match self.dialect {
-            Dialect::RedisBefore7 => b"PTTL",
-            _ => b"PEXPIRETIME",
-        };
-        let mut requests = Vec::new();
-        for key in keys.get_elements()? {
-            encode_command(&mut requests, &[b"MULTI"]);
-            encode_command(&mut requests, &[b"HGETALL", key.get_bytes()?]);
-            encode_command(&mut requests, &[expiry_command, key.get_bytes()?]);
-            encode_command(&mut requests, &self.wrap_command(&[b"EXEC"]));
-        }
-        connection.send_bytes(&requests)?;
-        for key in keys.get_elements()? {
-            self.receive_document(connection, key.share_bytes()?, &mut page)?;
+        let keys: Vec<_> =
+            (keys.get_elements()?.iter().map(Reply::share_bytes)).collect::<Result<_>>()?;
+        // One transaction for all keys is several times as fast. Its reply can exceed a node's
+        // limits, and Redis Cluster refuses it.
+        let is_complete = self.dialect == Dialect::Vecgraft
+            && match self.read_documents(connection, &keys, keys.len().max(1), &mut page) {
+                Err(error) if error.is::<Refusal>() => false,
+                result => result.map(|()| true)?,
+            };
+        if !is_complete {
+            self.read_documents(connection, &keys, 1, &mut page)?;
         }
         let fitting_count = self.key_count * TARGET_PAGE_BYTES / page.count_bytes().max(1);
         self.key_count = fitting_count.clamp(1, MAX_KEY_COUNT.min(4 * self.key_count));
         Ok(page)
     }
 
-    fn receive_document(
+    /// Reads every reply before it returns a `Refusal`, so that the connection stays usable.
+    fn read_documents(
         &self,
         connection: &mut Connection,
-        key: Bytes,
+        keys: &[Bytes],
+        transaction_key_count: usize,
         page: &mut Page,
     ) -> Result<()> {
-        for _command in ["MULTI", "HGETALL", "PEXPIRETIME"] {
-            receive_success(connection)?;
-        }
-        let reply = connection.receive_reply()?;
-        match reply.find_error() {
-            Some(message) if get_error_prefix(message) == "WRONGTYPE" => {
-                page.skipped_count += 1;
-                return Ok(());
-            }
-            Some(message) => return Err(Refusal::new(message).into()),
-            None => {}
-        }
-        let [hash, expiry] = self.unwrap_reply(&reply, page)? else {
-            bail!("expected two replies from EXEC, got {reply:?}");
+        let expiry_command: &[u8] = match self.dialect {
+            Dialect::RedisBefore7 => b"PTTL",
+            _ => b"PEXPIRETIME",
         };
+        let mut requests = Vec::new();
+        for keys in keys.chunks(transaction_key_count) {
+            encode_command(&mut requests, &[b"MULTI"]);
+            for key in keys {
+                encode_command(&mut requests, &[b"HGETALL", key]);
+                encode_command(&mut requests, &[expiry_command, key]);
+            }
+            encode_command(&mut requests, &self.wrap_command(&[b"EXEC"]));
+        }
+        connection.send_bytes(&requests)?;
+        let mut replies = Vec::new();
+        let reply_count = 2 * (keys.len() + keys.len().div_ceil(transaction_key_count));
+        for _ in 0..reply_count {
+            replies.push(connection.receive_reply()?);
+        }
+        let transactions = replies.chunks(2 * (transaction_key_count + 1));
+        for (keys, replies) in keys.chunks(transaction_key_count).zip(transactions) {
+            match replies.iter().find_map(Reply::find_error) {
+                // Only Redis has other types, and there a transaction has one key.
+                Some(message) if get_error_prefix(message) == "WRONGTYPE" => {
+                    page.skipped_count += 1
+                }
+                Some(message) => return Err(Refusal::new(message).into()),
+                None => {
+                    let results = self.unwrap_reply(&replies[replies.len() - 1], page)?;
+                    ensure!(
+                        results.len() == 2 * keys.len(),
+                        "EXEC has {} results for {} keys",
+                        results.len(),
+                        keys.len()
+                    );
+                    for (key, [hash, expiry]) in keys.iter().zip(results.as_chunks().0) {
+                        page.documents
+                            .extend(self.parse_document(key, hash, expiry)?);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the key has gone since the `SCAN`.
+    fn parse_document(
+        &self,
+        key: &Bytes,
+        hash: &Reply,
+        expiry: &Reply,
+    ) -> Result<Option<Document>> {
         let share_pair =
             |[name, value]: &[Reply; 2]| Ok((name.share_bytes()?, value.share_bytes()?));
         let fields: Vec<_> =
@@ -136,17 +171,13 @@ impl Scanner {
             Dialect::RedisBefore7 => SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
             _ => 0,
         };
-        // -1 means no expiry, and -2 that the key has gone since the `SCAN`.
+        // -1 means no expiry, and -2 no key.
         let expiry = expiry.get_integer()?;
-        if !fields.is_empty() && expiry != -2 {
-            let expiry_unix_ms = u64::try_from(expiry).ok().map(|ms| origin_unix_ms + ms);
-            page.documents.push(Document {
-                key,
-                expiry_unix_ms,
-                fields,
-            });
-        }
-        Ok(())
+        Ok((!fields.is_empty() && expiry != -2).then(|| Document {
+            key: key.clone(),
+            expiry_unix_ms: u64::try_from(expiry).ok().map(|ms| origin_unix_ms + ms),
+            fields,
+        }))
     }
 
     fn wrap_command<'a>(&self, arguments: &[&'a [u8]]) -> Vec<&'a [u8]> {
