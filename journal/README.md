@@ -119,6 +119,8 @@ product as it is.
 - [Overload: refuse on a growing backlog, and classify reads by CPU time](overload.md)
 - [Import and export](import-and-export.md)
 - [Forwarding and the router](forwarding.md)
+- [Roles, and credentials that change while a node runs](roles-and-credentials.md)
+- [The slow log, metrics and alerts](diagnosis.md)
 - [Every KNN search runs on its event loop, in slices](searches-on-event-loops.md)
 
 ## Testing and measuring
