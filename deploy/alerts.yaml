@@ -125,3 +125,8 @@ groups:
         for: 6h
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} releases run in one cluster" }
+      - alert: VecgraftUpgradeNotFinalized
+        expr: min by (cluster) (vecgraft_max_cluster_version) > max by (cluster) (vecgraft_cluster_version)
+        for: 6h
+        labels: { severity: info }
+        annotations: { summary: "All processes support cluster version {{ $value }}, which is not in use yet" }

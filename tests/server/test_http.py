@@ -1,14 +1,16 @@
 """Probes, metrics and the status page."""
 
+import json
 import random
 import re
 from pathlib import Path
 
 from playwright.sync_api import expect, sync_playwright
 
-from harness import Cluster, allocate_port, require_program, wait_until
+from harness import Cluster, Node, allocate_port, require_program, wait_until
 from harness.http_client import fetch_path
 from harness.products import build_search, load_products
+from harness.router import start_router
 
 SAMPLE_LINE = re.compile(r'(\w+(?:\{(?:\w+="(?:[^"\\]|\\.)*",?)+\})?) ([-+.\de]+)')
 
@@ -87,9 +89,46 @@ def test_show_live_cluster_in_browser(
         expect(page.locator("img")).to_have_count(0)
         page.unroute("**/nodes")
 
+        syncing.kill()
+        proxy.bytes_per_second = None
+        router = start_router(cluster, proxy, password_file=password_file)
+        expect(page.locator("#routers td")).to_contain_text([router.address, "ready"])
+
+        replica_status = status | {"role": "ReadReplica", "is_ready": True, "state": "serving"}
+        replicas = [
+            replica_status | {"address": f"10.0.0.{n}:6379", "detail": "", "is_ready": n > 20}
+            for n in range(1, 101)
+        ]
+        page.route("**/nodes", lambda route: route.fulfill(json=replicas))
+        expect(page.locator("#replicas li")).to_have_count(100)
+        expect(page.locator("#replica-summary")).to_have_text("20 lagging, 80 ready")
+        expect(page.locator("#problems")).to_contain_text("20 nodes lag")
+        expect(page.locator("#nodes tr")).to_have_count(5)
+        page.locator("#full-tree").check()
+        expect(page.locator("#nodes tr")).to_have_count(100)
+        page.unroute("**/nodes")
+
         primary.kill()
         expect(page.locator("#connection")).to_contain_text("No answer")
         assert errors == []
+
+
+def test_list_the_running_routers_on_nodes_and_routers(cluster: Cluster) -> None:
+    primary = cluster.start_primary(http_port=allocate_port())
+    routers = [start_router(cluster, primary, http_port=allocate_port()) for _ in range(2)]
+
+    def wait_for_routers() -> None:
+        expected = sorted((router.address, True, 1) for router in routers)
+        for node in (primary, *routers):
+            wait_until(lambda node=node: list_routers(node) == expected, f"routers {expected}")
+
+    def list_routers(node: Node) -> list[tuple[str, bool, int]]:
+        statuses = json.loads(fetch_path(node, "/routers")[1])
+        return [(s["address"], s["is_ready"], s["serving_node_count"]) for s in statuses]
+
+    wait_for_routers()
+    routers.pop().kill()
+    wait_for_routers()
 
 
 def test_give_index_names_that_are_not_utf_8_their_own_series(cluster: Cluster) -> None:

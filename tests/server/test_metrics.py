@@ -88,6 +88,7 @@ FAULTS = {
     "GraphRebuilt": {"rebuilds_total": "1x"},
     "CredentialsRejected": {"has_credentials_error": "1x"},
     "MixedReleases": {'build_info{instance="b",version="9"}': "1x"},
+    "UpgradeNotFinalized": {"max_cluster_version": "99x"},
 }
 
 
@@ -111,7 +112,7 @@ def test_fire_each_alert_for_its_fault_and_none_for_a_healthy_node(
 
     def create_case(alert_name: str | None) -> dict[str, object]:
         series = healthy_series | FAULTS.get(alert_name, {})
-        minute_count = {None: 400, "MixedReleases": 400}.get(alert_name, 90)
+        minute_count = 400 if alert_name in (None, "MixedReleases", "UpgradeNotFinalized") else 90
         firing_alerts = [{"labels": f'{{alertname="Vecgraft{alert_name}"}}', "value": 1}]
         check = {
             "expr": 'group by (alertname) (ALERTS{alertstate="firing"})',
@@ -126,7 +127,7 @@ def test_fire_each_alert_for_its_fault_and_none_for_a_healthy_node(
 
     cases = [create_case(name) for name in (None, *FAULTS)]
     (tmp_path / "cases.json").write_text(
-        json.dumps({"rule_files": [str(RULES_PATH)], "tests": cases})
+        json.dumps({"rule_files": [str(RULES_PATH)], "evaluation_interval": "5m", "tests": cases})
     )
     run_promtool("check", "rules", RULES_PATH)
     run_promtool("test", "rules", tmp_path / "cases.json")

@@ -15,7 +15,8 @@ mod writes;
 
 pub use link::{LinkError, LinkKind, NodeIdentity, Target, WriteLinkRequest, accept_link};
 pub use nodes::{
-    ClusterView, ClusterWatcher, NodeReport, PeerWatcher, ReportHost, Routes, serve_reports,
+    ClusterView, ClusterWatcher, NodeReport, PeerWatcher, ReportHost, RouterList, RouterStatus,
+    Routes, serve_reports,
 };
 pub use reads::{
     BatchEnd, BatchReply, ForwardedRead, LinkPool, ReadBatch, ReadHost, ReadLink, ReplySender,

@@ -2,6 +2,7 @@
 
 use crate::access::reload_credentials;
 use crate::admission::{Admission, ClientWork, ReadPool, sample_load};
+use crate::advertised_address::resolve_advertised_address;
 use crate::backend::Backend;
 use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
@@ -11,7 +12,7 @@ use crate::log_output::{create_log_writer, flush_log_output};
 use crate::memory_limits::watch_resident_memory;
 use crate::metrics::CommandKind;
 use crate::options::{LogFormat, ProcessOptions, RouterOptions};
-use crate::router::{Router, start_router_tasks};
+use crate::router::{Router, publish_status, start_router_tasks};
 use crate::server::Server;
 use crate::settings::Settings;
 use crate::slow_log::SlowLog;
@@ -134,7 +135,9 @@ async fn start_node(options: &ServerOptions, settings: Settings) -> anyhow::Resu
     tokio::spawn(sentinel::publish_events(server.clone()));
     tokio::spawn(watch_resident_memory(server.clone()));
     tokio::spawn(shut_down_at_fatal_error(server.clone()));
-    tokio::spawn(report_searches(server.clone()));
+    tokio::spawn(report_searches(server.clone(), |server, rate| {
+        server.node.set_searches_per_second(rate)
+    }));
     if !options.no_forwarding {
         tokio::spawn(maintain_peers(server.clone()));
     }
@@ -151,6 +154,13 @@ async fn start_router(
     );
     let server = start_server(&options.process, settings, async |_, _| Ok((router, None))).await?;
     start_router_tasks(server.clone())?;
+    // The address only names the router on the status page.
+    let bound_address = SocketAddr::new(options.process.bind, server.port);
+    let address = resolve_advertised_address(None, bound_address)
+        .unwrap_or_else(|_| bound_address.to_string());
+    tokio::spawn(report_searches(server.clone(), move |server, rate| {
+        publish_status(server, &address, rate)
+    }));
     Ok(server)
 }
 
@@ -227,15 +237,15 @@ async fn measure_load<B>(server: Arc<Server<B>>) {
     sample_load(&server.admission, read_work).await;
 }
 
-/// Passes the rate of searches to the node, off the request path.
-async fn report_searches(server: Arc<Server>) {
+/// Passes the rate of searches to `report_rate`, off the request path.
+async fn report_searches<B>(server: Arc<Server<B>>, report_rate: impl Fn(&Server<B>, u64)) {
     let mut reported_count = 0;
     loop {
         let start_time = Instant::now();
         sleep(SEARCH_REPORT_INTERVAL).await;
         let count = server.sum_latencies(CommandKind::Search).get_count();
         let rate = (count - reported_count) as f64 / start_time.elapsed().as_secs_f64();
-        server.node.set_searches_per_second(rate as u64);
+        report_rate(&server, rate as u64);
         reported_count = count;
     }
 }

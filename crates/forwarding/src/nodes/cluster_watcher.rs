@@ -1,6 +1,7 @@
 //! Polls every node of a cluster for a router, and publishes the routes.
 
 use super::reports::{PollResult, watch_node};
+use super::router_list::RouterList;
 use super::view::{ClusterView, Routes};
 use parking_lot::{Mutex, MutexGuard};
 use std::collections::HashMap;
@@ -16,6 +17,7 @@ use vecgraft_transport::Transport;
 const MIN_PUBLICATION_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct ClusterWatcher {
+    pub routers: RouterList,
     view: Mutex<ClusterView>,
     view_changed: Notify,
     routes: watch::Sender<Routes>,
@@ -24,6 +26,7 @@ pub struct ClusterWatcher {
 impl ClusterWatcher {
     pub fn new(seed_addresses: &[NodeAddress]) -> Arc<Self> {
         Arc::new(Self {
+            routers: RouterList::default(),
             view: Mutex::new(ClusterView::new(seed_addresses)),
             view_changed: Notify::new(),
             routes: watch::Sender::default(),
@@ -78,7 +81,14 @@ impl ClusterWatcher {
             }
             self.view_changed.notify_one();
         };
-        watch_node(&transport, &address, needs_nodes, handle_result).await;
+        watch_node(
+            &transport,
+            &address,
+            &self.routers,
+            needs_nodes,
+            handle_result,
+        )
+        .await;
     }
 
     fn publish_routes(&self) {

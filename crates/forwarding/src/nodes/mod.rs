@@ -6,9 +6,11 @@
 mod cluster_watcher;
 mod peer_watcher;
 mod reports;
+mod router_list;
 mod view;
 
 pub use cluster_watcher::ClusterWatcher;
 pub use peer_watcher::PeerWatcher;
 pub use reports::{NodeReport, ReportHost, serve_reports};
+pub use router_list::{RouterList, RouterStatus};
 pub use view::{ClusterView, Routes};

@@ -83,7 +83,14 @@ impl PeerWatcher {
             let handle_result = |result: PollResult| {
                 *shared_report.lock() = Some(result.ok().map(|(report, _)| report));
             };
-            watch_node(&transport, &address, || false, handle_result).await;
+            watch_node(
+                &transport,
+                &address,
+                &Default::default(),
+                || false,
+                handle_result,
+            )
+            .await;
         });
         Peer {
             report,

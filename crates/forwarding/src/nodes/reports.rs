@@ -1,5 +1,6 @@
 //! Both sides of a link for reports.
 
+use super::router_list::{RouterList, RouterStatus};
 use crate::link::{IDLE_TIMEOUT, open_link};
 use crate::{LinkError, LinkKind, NodeIdentity, Target};
 use minicbor::{Decode, Encode};
@@ -70,6 +71,9 @@ impl NodeReport {
 struct ReportRequest {
     #[n(0)]
     needs_nodes: bool,
+    /// Of the sender, if it is a router.
+    #[n(1)]
+    router: Option<RouterStatus>,
 }
 
 #[derive(Encode, Decode)]
@@ -81,6 +85,9 @@ struct ReportReply {
     repeats_lineage: bool,
     #[n(2)]
     nodes: Vec<NodeStatus>,
+    /// Like `nodes`, empty unless the request needs them.
+    #[n(3)]
+    routers: Vec<RouterStatus>,
 }
 
 pub trait ReportHost {
@@ -90,26 +97,31 @@ pub trait ReportHost {
 
 pub async fn serve_reports(
     host: &impl ReportHost,
+    router_list: &RouterList,
     mut connection: PeerConnection,
 ) -> Result<Infallible, TransportError> {
     let mut sent_nonce = None;
     loop {
-        let ReportRequest { needs_nodes } = connection.receive().await?;
+        let ReportRequest {
+            needs_nodes,
+            router,
+        } = connection.receive().await?;
+        router_list.record_statuses(router);
         let mut report = host.create_report();
         let nonce = report.lineage.get_latest_nonce();
         let repeats_lineage = std::mem::replace(&mut sent_nonce, nonce) == nonce;
         if repeats_lineage {
             report.lineage = Arc::default();
         }
-        let nodes = if needs_nodes {
-            host.list_nodes()
-        } else {
-            Vec::new()
+        let (nodes, routers) = match needs_nodes {
+            true => (host.list_nodes(), router_list.list_routers()),
+            false => Default::default(),
         };
         let reply = ReportReply {
             report,
             repeats_lineage,
             nodes,
+            routers,
         };
         connection.send_unless_idle(&reply, IDLE_TIMEOUT).await?;
     }
@@ -121,6 +133,7 @@ pub(super) type PollResult = Result<(NodeReport, Vec<NodeStatus>), LinkError>;
 pub(super) async fn watch_node(
     transport: &Transport,
     address: &str,
+    router_list: &RouterList,
     needs_nodes: impl Fn() -> bool,
     handle_result: impl Fn(PollResult),
 ) {
@@ -130,8 +143,11 @@ pub(super) async fn watch_node(
             let report_timeout = REPORT_TIMEOUT + connection.get_round_trip();
             let mut lineage = Arc::default();
             loop {
-                let needs_nodes = needs_nodes();
-                connection.send(&ReportRequest { needs_nodes }).await?;
+                let request = ReportRequest {
+                    needs_nodes: needs_nodes(),
+                    router: router_list.get_own_status(),
+                };
+                connection.send(&request).await?;
                 let mut reply: ReportReply =
                     match timeout(report_timeout, connection.receive()).await {
                         Ok(reply) => reply?,
@@ -145,6 +161,7 @@ pub(super) async fn watch_node(
                     true => reply.report.lineage = Arc::clone(&lineage),
                     false => lineage = reply.report.lineage.clone(),
                 }
+                router_list.record_statuses(reply.routers);
                 handle_result(Ok((reply.report, reply.nodes)));
                 sleep(POLL_INTERVAL).await;
             }

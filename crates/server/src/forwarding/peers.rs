@@ -41,9 +41,11 @@ async fn serve_link(
         instance_id: server.forwarding.instance_id,
     });
     match accept_link(&mut connection, identity).await? {
-        LinkKind::Reports => serve_reports(&*server, connection)
-            .await
-            .map_err(LinkError::from),
+        LinkKind::Reports => {
+            serve_reports(&*server, &server.forwarding.polling_routers, connection)
+                .await
+                .map_err(LinkError::from)
+        }
         LinkKind::Reads(_) => serve_reads(&LinkReader { server, loop_index }, connection)
             .await
             .map_err(LinkError::from),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 use tokio::sync::watch;
-use vecgraft_forwarding::{LinkPool, Routes, WriteServer};
+use vecgraft_forwarding::{LinkPool, RouterList, Routes, WriteServer};
 use vecgraft_transport::Transport;
 
 #[derive(Default)]
@@ -23,7 +23,9 @@ pub struct LoopForwarding {
 
 pub struct Forwarding {
     pub event_loops: Vec<Arc<LoopForwarding>>,
-    pub(super) instance_id: u64,
+    pub instance_id: u64,
+    /// The routers that poll this node.
+    pub polling_routers: RouterList,
     pub(super) is_voter: AtomicBool,
     pub(super) accepted_link_count: AtomicUsize,
     pub(super) write_server: WriteServer,
@@ -34,6 +36,7 @@ impl Forwarding {
         Self {
             event_loops: (0..loop_count).map(|_| Arc::default()).collect(),
             instance_id: rand::random(),
+            polling_routers: RouterList::default(),
             is_voter: AtomicBool::new(false),
             accepted_link_count: AtomicUsize::new(0),
             write_server: WriteServer::default(),

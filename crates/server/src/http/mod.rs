@@ -25,6 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
+use vecgraft_forwarding::RouterStatus;
 
 /// Enough for probes and scrapers, and well within the descriptors reserved from clients.
 const MAX_CONNECTION_COUNT: usize = 256;
@@ -40,6 +41,7 @@ pub trait StatusPages: Send + Sync + 'static {
     /// Says why the process should get no clients, if so.
     fn check_readiness(&self) -> Result<(), String>;
     fn format_nodes(&self) -> String;
+    fn list_routers(&self) -> Vec<RouterStatus>;
     /// Adds those that nodes and routers do not share.
     fn add_metrics(&self, metrics: &mut MetricSet);
 }
@@ -51,6 +53,10 @@ impl StatusPages for Server {
 
     fn format_nodes(&self) -> String {
         format_nodes_as_json(self)
+    }
+
+    fn list_routers(&self) -> Vec<RouterStatus> {
+        self.forwarding.polling_routers.list_routers()
     }
 
     fn add_metrics(&self, metrics: &mut MetricSet) {
@@ -142,6 +148,13 @@ where
         "/" => respond_ok("text/html; charset=utf-8", include_str!("status.html")),
         "/status.js" => respond_ok("text/javascript; charset=utf-8", include_str!("status.js")),
         "/nodes" => respond_ok("application/json", &server.format_nodes()),
+        "/routers" => {
+            let routers = serde_json::to_string(&server.list_routers());
+            respond_ok(
+                "application/json",
+                &routers.expect("RouterStatus is valid JSON"),
+            )
+        }
         "/metrics" => {
             let mut metrics = MetricSet::default();
             metrics::add_process_metrics(&mut metrics, server, server.check_readiness().is_ok());
@@ -154,7 +167,7 @@ where
         _ => build_response(
             StatusCode::NOT_FOUND,
             PLAIN_TEXT,
-            "expected /, /health, /ready, /metrics or /nodes\n",
+            "expected /, /health, /ready, /metrics, /nodes or /routers\n",
         ),
     }
 }

@@ -8,3 +8,4 @@ mod status;
 mod writes;
 
 pub use state::{Router, start_router_tasks};
+pub use status::publish_status;

@@ -12,7 +12,7 @@ use crate::server::Server;
 use bytes::Bytes;
 use std::time::Duration;
 use tokio::time::timeout;
-use vecgraft_forwarding::Routes;
+use vecgraft_forwarding::{RouterStatus, Routes};
 
 /// `INFO` omits the key count if no node gives it within this time.
 const KEY_COUNT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -88,6 +88,21 @@ fn write_replication_section(text: &mut InfoText, server: &Server<Router>, _: &O
     }
 }
 
+/// Sets the status that the polls of this router carry to the nodes.
+pub fn publish_status(server: &Server<Router>, address: &str, searches_per_second: u64) {
+    server.node.cluster.routers.set_own_status(RouterStatus {
+        instance_id: server.forwarding.instance_id,
+        address: address.into(),
+        release: env!("CARGO_PKG_VERSION").into(),
+        is_ready: server.check_readiness().is_ok(),
+        serving_node_count: copy_routes(server).read_targets.len() as u64,
+        client_count: server.clients.get_client_count() as u64,
+        searches_per_second,
+        load: server.admission.get_load().smoothed_utilization,
+        age_ms: 0,
+    });
+}
+
 impl StatusPages for Server<Router> {
     fn check_readiness(&self) -> Result<(), String> {
         if self.shutdown.is_cancelled() {
@@ -109,6 +124,10 @@ impl StatusPages for Server<Router> {
         let view = self.node.cluster.lock_view();
         let statuses = Vec::from_iter(view.iterate_members().map(|report| &report.status));
         serde_json::to_string(&statuses).expect("NodeStatus is valid JSON")
+    }
+
+    fn list_routers(&self) -> Vec<RouterStatus> {
+        self.node.cluster.routers.list_routers()
     }
 
     fn add_metrics(&self, metrics: &mut MetricSet) {

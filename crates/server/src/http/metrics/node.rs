@@ -46,6 +46,7 @@ fn add_replication_metrics(metrics: &mut MetricSet, server: &Server, status: &No
         ("voters", "Configured voters.", server.node.count_voters() as u64),
         ("voting_voters", "Voters that are reachable and have recovered.", count_nodes(NodeStatus::is_voting)),
         ("elections_won_total", "Times that this node has become the leader since its start.", server.won_election_count.load(Relaxed)),
+        ("cluster_version", "The latest cluster version that this node has applied.", status.cluster_version.0.into()),
         ("position", "Last applied stream position.", status.position.0),
         ("shards", "Shard count.", status.shard_count.into()),
         ("keys", "Key count.", status.key_count),

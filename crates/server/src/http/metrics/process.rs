@@ -5,6 +5,7 @@ use crate::machine;
 use crate::metrics::CommandKind;
 use crate::server::Server;
 use std::sync::atomic::Ordering::Relaxed;
+use vecgraft_model::ClusterVersion;
 use vecgraft_protocol::list_error_counts;
 
 pub fn add_process_metrics<B>(metrics: &mut MetricSet, server: &Server<B>, is_ready: bool) {
@@ -36,6 +37,7 @@ pub fn add_process_metrics<B>(metrics: &mut MetricSet, server: &Server<B>, is_re
     #[rustfmt::skip]
     let counts = [
         ("uptime_seconds", "Time since the process started.", server.start_time.elapsed().as_secs()),
+        ("max_cluster_version", "The latest cluster version that this release supports.", ClusterVersion::get_latest().0.into()),
         ("searches_refused_total", "Searches that got TIMEOUT because they would wait too long.", admission.count_refused_searches()),
         ("searches_expired_total", "Admitted searches that reached the end of their TIMEOUT.", admission.count_expired_searches()),
         ("slow_commands_total", "Commands that were added to SLOWLOG.", server.slow_log.count_slow_commands()),
