@@ -20,7 +20,9 @@ from harness import Cluster, Node, get_binary_path, wait_for_convergence, wait_u
 from harness.background import repeat_in_background
 from harness.search import execute_commands, search_knn
 
-SCHEMA = f"t TAG n NUMERIC title TEXT v VECTOR HNSW 6 TYPE FLOAT32 DIM {DIMENSION} DISTANCE_METRIC L2"
+SCHEMA = (
+    f"t TAG n NUMERIC title TEXT v VECTOR HNSW 6 TYPE FLOAT32 DIM {DIMENSION} DISTANCE_METRIC L2"
+)
 
 
 def generate_product(seed: int) -> Document:

@@ -62,7 +62,6 @@ pub enum ProposeError {
 
 /// Why an operator command was refused or did not complete.
 #[derive(Clone, Debug, Eq, Error, PartialEq, Encode, Decode)]
-#[cbor(flat)]
 pub enum OperatorError {
     #[error("this node is not the primary")]
     #[n(0)]

@@ -197,7 +197,6 @@ impl RaftValue for TransferLeaderRequest<RaftTypes> {
 }
 
 #[derive(Encode, Decode)]
-#[cbor(flat)]
 pub enum EncodedHandoverOutcome {
     #[n(0)]
     Accepted,

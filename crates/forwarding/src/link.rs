@@ -62,7 +62,6 @@ pub struct WriteLinkRequest {
 }
 
 #[derive(Debug, Encode, Decode)]
-#[cbor(flat)]
 pub enum LinkKind {
     #[n(0)]
     Reports,

@@ -12,7 +12,6 @@ const PEER_LAG_TOLERANCE_MS: u64 = 1000;
 pub type NodeAddress = String;
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
-#[cbor(flat)]
 pub enum NodeRole {
     /// Has applied every committed write and accepts new ones.
     #[n(0)]
@@ -25,7 +24,6 @@ pub enum NodeRole {
 }
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
-#[cbor(flat)]
 #[serde(rename_all = "snake_case")]
 pub enum ServingState {
     #[n(0)]
@@ -56,7 +54,6 @@ impl ServingState {
 
 /// How a node last obtained its state.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
-#[cbor(flat)]
 #[serde(rename_all = "snake_case")]
 pub enum SyncMode {
     #[default]

@@ -10,7 +10,6 @@ use vecgraft_model::TableId;
 #[derive(
     Clone, Copy, Debug, Eq, Hash, Ord, PartialEq, PartialOrd, Serialize, Deserialize, Encode, Decode,
 )]
-#[cbor(flat)]
 pub enum ChunkId {
     /// Only in checkpoints of versions 1 to 3, like `Labels`. `KeyRange` replaces both.
     #[n(0)]

@@ -37,7 +37,6 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_BUFFER_GROWTH_BYTES: usize = 4 << 20;
 
 #[derive(Encode, Decode)]
-#[cbor(flat)]
 pub enum Hello {
     #[n(0)]
     Join {
@@ -64,7 +63,6 @@ pub enum Hello {
 }
 
 #[derive(Clone, Copy, PartialEq, Encode, Decode)]
-#[cbor(flat)]
 pub enum JoinRequest {
     /// Asks for a recent first-stage manifest, shared with the other nodes that are syncing now.
     #[n(0)]
@@ -98,7 +96,6 @@ pub type HeaderReply = Result<Payload, Refusal>;
 pub type ScrubReply = Result<(), Refusal>;
 
 #[derive(Encode, Decode)]
-#[cbor(flat)]
 pub enum ReadReply {
     /// The members from which a relay fetches. It precedes the relay's decision.
     #[n(0)]
@@ -125,7 +122,6 @@ pub struct ReadGrant {
 }
 
 #[derive(Clone, Debug, Encode, Decode, thiserror::Error)]
-#[cbor(flat)]
 pub enum Refusal {
     #[error("it is not serving")]
     #[n(0)]
@@ -149,7 +145,6 @@ impl From<SnapshotError> for Refusal {
 }
 
 #[derive(Encode, Decode)]
-#[cbor(flat)]
 pub enum ChunkRequest {
     #[n(0)]
     Part(#[n(0)] PartRequest),
@@ -185,7 +180,6 @@ pub struct ChunkReply {
 }
 
 #[derive(Clone, Copy, Encode, Decode)]
-#[cbor(flat)]
 pub enum ChunkHeader {
     /// A chunk, or a part of a key range.
     #[n(0)]

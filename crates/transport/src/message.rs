@@ -4,6 +4,8 @@
 //! release can add an optional one at any time. A number is never reused. A new enum variant, a new
 //! meaning, and any change of a [`Packed`] message need a new version, which the sender checks with
 //! [`crate::Framed::get_version`].
+//!
+//! No enum may be `#[cbor(flat)]` or `#[cbor(index_only)]`: its unit variants would not skip fields.
 
 use crate::TransportError;
 use minicbor::{Decode, Encode};
@@ -54,7 +56,6 @@ mod tests {
     use super::*;
 
     #[derive(Debug, PartialEq, Encode, Decode)]
-    #[cbor(flat)]
     enum EarlierRequest {
         #[n(0)]
         Ping,
@@ -69,7 +70,6 @@ mod tests {
     }
 
     #[derive(Debug, PartialEq, Encode, Decode)]
-    #[cbor(flat)]
     enum LaterRequest {
         #[n(0)]
         Ping(#[n(0)] Option<u8>),

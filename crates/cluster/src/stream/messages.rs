@@ -30,7 +30,6 @@ pub(super) struct StreamRequest {
 }
 
 #[derive(Encode, Decode)]
-#[cbor(flat)]
 pub(super) enum StreamReply {
     /// The first reply to a request with `has_first_entry`.
     #[n(0)]

@@ -65,7 +65,6 @@ pub(super) struct LogReport {
 }
 
 #[derive(Encode, Decode)]
-#[cbor(flat)]
 pub(super) enum PollReply {
     #[n(0)]
     Primary(#[n(0)] Box<PrimaryReply>),

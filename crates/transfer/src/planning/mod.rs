@@ -23,7 +23,6 @@ pub type SwarmId = u64;
 pub type SourceIndex = usize;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Encode, Decode)]
-#[cbor(flat)]
 pub enum SourceRole {
     #[n(0)]
     Donor,
