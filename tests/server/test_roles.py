@@ -64,6 +64,8 @@ EXPECTATIONS = {
         "CLIENT KILL": "ID 1000000",
         "CONFIG SET": "slowlog-max-len 5",
         "BACKUP": "nightly",
+        "BACKUP.START": "nightly",
+        "BACKUP.CANCEL": "",
     }
     | dict.fromkeys(["FLUSHALL", "FLUSHDB", "DEBUG DIGEST", "CLIENT LIST"], "")
     | dict.fromkeys(["SLOWLOG GET", "SLOWLOG LEN", "SLOWLOG RESET"], "")

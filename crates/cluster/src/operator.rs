@@ -4,13 +4,14 @@ use crate::checkpointer::write_checkpoint;
 use crate::context::Context;
 use crate::{Node, NodeError};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_consensus::{ForceMode, ForcedHistory, OperatorError, mark_backup};
 use vecgraft_log::{Log, LogOptions};
 use vecgraft_model::{CommandError, NodeAddress, NodeRole, Position};
-use vecgraft_persistence::LOG_DIRECTORY;
+use vecgraft_persistence::{LOG_DIRECTORY, check_backup_name};
+use vecgraft_store::Store;
 
-const MAX_BACKUP_NAME_BYTES: usize = 100;
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Spares a script that has waited for `serving` a retry, unless the data set is large.
 const VECTOR_TIMEOUT: Duration = Duration::from_secs(5);
@@ -109,23 +110,12 @@ impl Node {
 
     /// Writes a backup under the data directory, and returns its path and position.
     pub async fn write_backup(&self, name: &str) -> Result<(PathBuf, Position), CommandError> {
-        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-        if !(1..=MAX_BACKUP_NAME_BYTES).contains(&name.len())
-            || name.starts_with('.')
-            || !name.bytes().all(is_allowed)
-        {
-            return Err(CommandError::Invalid(format!(
-                "backup name {name:?} must have 1 to {MAX_BACKUP_NAME_BYTES} letters, digits, \
-                 '-', '_' or '.', and must not start with '.'"
-            )));
-        }
+        check_backup_name(name).map_err(|error| CommandError::Invalid(error.to_string()))?;
         let directory = self
             .get_data_directory("BACKUP")?
             .join(vecgraft_persistence::BACKUP_DIRECTORY)
             .join(name);
-        self.wait_for_vectors("BACKUP").await?;
-        let store = self.get_serving_store()?.clone();
-        let log = self.context.log.clone();
+        let (store, log) = self.get_backup_source("BACKUP").await?;
         let cluster_name = self.get_cluster_name().map(String::from);
         self.run_blocking(move || {
             let write_files = || {
@@ -139,6 +129,15 @@ impl Node {
             Ok((directory, position))
         })
         .await
+    }
+
+    /// Returns the serving store, which has all vectors, and the log that it applies.
+    pub async fn get_backup_source(
+        &self,
+        command: &str,
+    ) -> Result<(Arc<Store>, Arc<Log>), CommandError> {
+        self.wait_for_vectors(command).await?;
+        Ok((self.get_serving_store()?.clone(), self.context.log.clone()))
     }
 
     /// Fails unless the node serves, and has all vectors within `VECTOR_TIMEOUT`.
@@ -157,7 +156,7 @@ impl Node {
 
     fn get_data_directory(&self, command: &str) -> Result<&PathBuf, CommandError> {
         self.context.config.data_directory.as_ref().ok_or_else(|| {
-            CommandError::Invalid(format!("{command} needs a node started with --data-dir"))
+            CommandError::Invalid(format!("{command} needs a node started with --data-dir, whose --vector-storage is not remote"))
         })
     }
 

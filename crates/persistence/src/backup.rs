@@ -14,20 +14,37 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
 use vecgraft_disk::{TemporaryDirectory, get_free_bytes, sync_directory};
 use vecgraft_log::{Log, LogEntry, LogOptions};
-use vecgraft_model::{LogIndex, Position};
+use vecgraft_model::{Cursor, LogIndex, Position};
 use vecgraft_store::{ExportSnapshot, Store};
 use vecgraft_vectors::SaveControl;
 
 /// Bounds the memory of a backup's copy of the log, and the I/O ahead of a commit's fsync.
-const LOG_COPY_BYTES: usize = 1 << 20;
+pub(crate) const LOG_COPY_BYTES: usize = 1 << 20;
+
+const MAX_NAME_BYTES: usize = 100;
 
 /// Starts the name of an unfinished backup. No backup's name starts with a dot.
 const STAGING_PREFIX: &str = ".partial";
 
 /// One backup at a time is all that a serving disk should bear.
 static BACKUP_LOCK: Mutex<()> = Mutex::new(());
+
+pub fn check_backup_name(name: &str) -> Result<(), PersistenceError> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    let is_valid = (1..=MAX_NAME_BYTES).contains(&name.len())
+        && !name.starts_with('.')
+        && name.bytes().all(is_allowed);
+    match is_valid {
+        true => Ok(()),
+        false => Err(PersistenceError::InvalidBackupName {
+            name: name.to_owned(),
+            max_bytes: MAX_NAME_BYTES,
+        }),
+    }
+}
 
 /// Writes a backup of `store`, which keeps applying `log`, to the new `directory`. Returns the
 /// position that it holds, which includes every write applied before the call.
@@ -97,38 +114,66 @@ fn write_files(store: &Store, log: &Log, directory: &Path) -> Result<Position, P
     let manifest = write_snapshot(store, &checkpoint_directory, VectorWrite::Copy, &mut pacer)?;
     CheckpointManifest::publish(&checkpoint_directory)?;
 
-    // Beginning a snapshot waits for the record that is being applied.
-    let end_cursor = store.begin_snapshot().get_cursor();
+    let end_cursor = find_backup_end(store, manifest.redo_until)?;
     let indexes = manifest.snapshot.get_cursor().log_index.max(1)..=end_cursor.log_index;
-    copy_log(log, indexes, &directory.join(LOG_DIRECTORY), &mut pacer)?;
-    if end_cursor.log_index < manifest.redo_until || lease.is_broken() {
-        return Err(PersistenceError::StoreReplaced);
+    let batches = iterate_log(log, indexes).map(|entries| {
+        let entries = entries?;
+        pacer.pace_write(entries.iter().map(LogEntry::get_byte_count).sum())?;
+        Ok(entries)
+    });
+    write_log(&directory.join(LOG_DIRECTORY), batches)?;
+    match lease.is_broken() {
+        true => Err(PersistenceError::StoreReplaced),
+        false => Ok(end_cursor.position),
     }
-    Ok(end_cursor.position)
 }
 
-fn copy_log(
+/// Returns the cursor through which the log makes a copy exact that reflects up to `redo_until`.
+pub(crate) fn find_backup_end(
+    store: &Store,
+    redo_until: LogIndex,
+) -> Result<Cursor, PersistenceError> {
+    // Beginning a snapshot waits for the record that is being applied.
+    Some(store.begin_snapshot().get_cursor())
+        .filter(|cursor| cursor.log_index >= redo_until)
+        .ok_or(PersistenceError::StoreReplaced)
+}
+
+type EntryBatch = Result<Vec<LogEntry>, PersistenceError>;
+
+pub(crate) fn iterate_log(
     log: &Log,
     indexes: RangeInclusive<LogIndex>,
-    directory: &Path,
-    pacer: &mut Pacer,
-) -> Result<(), PersistenceError> {
+) -> impl Iterator<Item = EntryBatch> {
     let (mut next_index, last_index) = indexes.into_inner();
+    std::iter::from_fn(move || {
+        (next_index <= last_index).then(|| {
+            let entries = log.read(next_index, last_index, LOG_COPY_BYTES)?;
+            next_index = entries.last().ok_or(PersistenceError::StoreReplaced)?.index + 1;
+            Ok(entries)
+        })
+    })
+}
+
+/// Creates a durable log in which all of `batches` are committed.
+pub(crate) fn write_log(
+    directory: &Path,
+    batches: impl Iterator<Item = EntryBatch>,
+) -> Result<Arc<Log>, PersistenceError> {
     let options = LogOptions {
         cache_bytes: 0,
         max_unsynced_bytes: LOG_COPY_BYTES,
         ..LogOptions::default()
     };
     let copy = Log::open(directory, options)?;
-    copy.reset(next_index)?;
-    while next_index <= last_index {
-        let entries = log.read(next_index, last_index, LOG_COPY_BYTES)?;
-        next_index = entries.last().ok_or(PersistenceError::StoreReplaced)?.index + 1;
-        let byte_count = entries.iter().map(LogEntry::get_byte_count).sum();
+    for (batch_index, entries) in batches.enumerate() {
+        let entries = entries?;
+        if batch_index == 0 {
+            copy.reset(entries[0].index)?;
+        }
         copy.append(entries)?;
-        pacer.pace_write(byte_count)?;
     }
-    copy.set_commit_index(last_index);
+    copy.set_commit_index(copy.get_bounds().last_index);
     copy.sync_entries()?;
-    Ok(())
+    Ok(copy)
 }

@@ -20,6 +20,8 @@ use vecgraft_vectors::{MIN_DISK_VECTOR_BYTES, StorageConfig, WriteBarrier};
 pub const LOG_DIRECTORY: &str = "log";
 pub const BACKUP_DIRECTORY: &str = "backups";
 pub const ABANDONED_DIRECTORY: &str = "abandoned";
+/// Exists in a data directory until `vecgraft backup restore` has finished it.
+pub const RESTORE_MARKER_NAME: &str = "restore.partial";
 pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoint";
 const VECTOR_DIRECTORY: &str = "vectors";
 const STATE_FILE_NAME: &str = "consensus.state";
@@ -51,6 +53,10 @@ pub(crate) fn lock_data_directory(directory: &Path) -> Result<DirectoryLock, Per
         Err(TryLockError::Error(error)) => Err(error.into()),
     };
     let directory_file = lock_exclusively(File::open(directory)?)?;
+    if fs_err::exists(directory.join(RESTORE_MARKER_NAME))? {
+        let directory = directory.to_owned();
+        return Err(PersistenceError::UnfinishedRestore { directory });
+    }
     check_ownership(directory)?;
     let lock_path = directory.join("lock");
     let lock = DirectoryLock {

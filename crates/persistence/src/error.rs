@@ -26,6 +26,15 @@ pub enum PersistenceError {
         version: u32,
         expected_version: u32,
     },
+    #[error(
+        "data directory {directory:?} holds an unfinished restore: run `vecgraft backup restore` again"
+    )]
+    UnfinishedRestore { directory: PathBuf },
+    #[error(
+        "backup name {name:?} must have 1 to {max_bytes} letters, digits, '-', '_' or '.', and \
+         must not start with '.'"
+    )]
+    InvalidBackupName { name: String, max_bytes: usize },
     #[error("backup directory {directory:?} already exists")]
     BackupExists { directory: PathBuf },
     #[error(

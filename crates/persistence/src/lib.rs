@@ -18,6 +18,7 @@ mod checkpoints;
 mod chunk_readers;
 mod data_directory;
 mod error;
+mod export;
 mod history_file;
 mod manifest_file;
 mod pacing;
@@ -26,12 +27,15 @@ mod schedule;
 mod section_file;
 mod write;
 
-pub use backup::write_backup;
+pub use backup::{check_backup_name, write_backup};
 pub use checkpoints::Checkpoints;
 pub use data_directory::{
-    ABANDONED_DIRECTORY, BACKUP_DIRECTORY, LOG_DIRECTORY, count_replaceable_bytes,
-    create_disk_storage,
+    ABANDONED_DIRECTORY, BACKUP_DIRECTORY, LOG_DIRECTORY, RESTORE_MARKER_NAME,
+    count_replaceable_bytes, create_disk_storage,
 };
 pub use error::PersistenceError;
+pub use export::{
+    BackupExport, LOG_ENTRIES_NAME, LogEnd, estimate_log_bytes, import_log, is_backup_file_name,
+};
 pub use manifest_file::CheckpointInfo;
 pub use pacing::WriteOptions;

@@ -15,7 +15,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use vecgraft_disk::{is_id_name, sync_directory};
 use vecgraft_model::{Cursor, LogIndex, TableId};
-use vecgraft_store::{ChunkId, Manifest, SnapshotError};
+use vecgraft_store::{ChunkId, ExportSnapshot, Manifest, SnapshotError, Store, VectorTableHandle};
 
 const MAGIC: &[u8; 8] = b"VGCHKPNT";
 const FORMAT_VERSION: u32 = 2;
@@ -58,6 +58,25 @@ pub(crate) struct VectorFile {
 }
 
 impl VectorFile {
+    /// Yields the tables of `snapshot` that `store` still has, each with its file.
+    pub fn iterate_tables(
+        store: &Store,
+        snapshot: &Manifest,
+    ) -> impl Iterator<Item = Result<(Self, VectorTableHandle), PersistenceError>> {
+        (snapshot.list_tables().into_iter()).filter_map(|(table_id, slot_count)| {
+            let table = store.get_vector_table(table_id)?;
+            let file = Self {
+                table_id,
+                file_id: table.get_file_id(),
+                slot_count,
+            };
+            Some(match table.get_damage() {
+                Some(damage) => Err(damage.into()),
+                None => Ok((file, table)),
+            })
+        })
+    }
+
     pub fn get_name(self) -> String {
         format!("{:016x}-{}.vectors", self.file_id, self.table_id.0)
     }
@@ -77,14 +96,14 @@ pub(crate) struct CheckpointManifest {
 }
 
 /// Lets a manifest, which holds every quantizer, reach its file without a copy in memory.
-struct ChecksumWriter {
-    file: fs_err::File,
+struct ChecksumWriter<'a> {
+    file: &'a mut dyn Write,
     digest: Digest,
     /// Postcard does not pass on the error of a write.
     error: Option<io::Error>,
 }
 
-impl Write for ChecksumWriter {
+impl Write for ChecksumWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.digest.update(bytes);
         let result = self.file.write_all(bytes).map(|()| bytes.len());
@@ -97,6 +116,22 @@ impl Write for ChecksumWriter {
 }
 
 impl CheckpointManifest {
+    pub fn begin(store: &Store, is_in_place: bool) -> Self {
+        Self {
+            id: rand::random(),
+            snapshot: store.begin_snapshot(),
+            redo_until: 0,
+            chunks: Vec::new(),
+            vector_files: Vec::new(),
+            is_in_place,
+        }
+    }
+
+    /// Call it once all chunks and vectors have been read from `store`.
+    pub fn end_copy(&mut self, store: &Store) {
+        self.redo_until = (store.get_started_index()).max(self.snapshot.get_cursor().log_index);
+    }
+
     pub fn get_info(&self) -> CheckpointInfo {
         CheckpointInfo {
             cursor: self.snapshot.get_cursor(),
@@ -159,7 +194,13 @@ impl CheckpointManifest {
 
     /// Makes the manifest and the names of all files durable, without changing the checkpoint.
     pub fn stage(&self, directory: &Path) -> io::Result<()> {
-        let file = fs_err::File::create(directory.join(STAGED_MANIFEST_NAME))?;
+        let mut file = fs_err::File::create(directory.join(STAGED_MANIFEST_NAME))?;
+        self.encode(&mut file)?;
+        file.sync_all()?;
+        sync_directory(directory)
+    }
+
+    pub fn encode(&self, file: &mut dyn Write) -> io::Result<()> {
         let mut writer = BufWriter::new(ChecksumWriter {
             file,
             digest: Digest::new(CrcAlgorithm::Crc32Iscsi),
@@ -169,7 +210,7 @@ impl CheckpointManifest {
         let encoding = postcard::to_io(self, &mut writer).map(drop);
         let (
             ChecksumWriter {
-                mut file,
+                file,
                 digest,
                 error,
             },
@@ -177,9 +218,7 @@ impl CheckpointManifest {
         ) = writer.into_parts();
         encoding
             .map_err(|encoding_error| error.unwrap_or_else(|| io::Error::other(encoding_error)))?;
-        file.write_all(&(digest.finalize() as u32).to_le_bytes())?;
-        file.sync_all()?;
-        sync_directory(directory)
+        file.write_all(&(digest.finalize() as u32).to_le_bytes())
     }
 
     /// Replaces the checkpoint with the staged one. After an error, either can be the durable one.

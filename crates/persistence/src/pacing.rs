@@ -13,7 +13,7 @@ use vecgraft_vectors::SaveControl;
 /// Time asleep for each unit of time spent on full-size writes.
 const SLEEP_RATIO: f64 = 3.0;
 /// A smaller write mostly waits for the disk's latency, and is charged in proportion to its size.
-const FULL_WRITE_BYTES: usize = 512 << 10;
+pub(crate) const FULL_WRITE_BYTES: usize = 512 << 10;
 /// Shorter sleeps are added up, because the timer's slack would exceed them.
 const MIN_SLEEP_TIME: Duration = Duration::from_micros(200);
 /// A long stall is not the writer's own work, and must not be multiplied.

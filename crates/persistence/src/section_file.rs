@@ -38,6 +38,17 @@ impl Section {
         }
     }
 
+    /// Returns the section's chunks, and an estimate of their bytes.
+    pub fn list_chunks(self, snapshot: &Manifest) -> (Vec<ChunkId>, u64) {
+        let mut chunk_ids = snapshot.list_chunks();
+        chunk_ids.retain(|chunk_id| Self::find(*chunk_id) == Some(self));
+        let sizes = chunk_ids
+            .iter()
+            .map(|id| snapshot.estimate_chunk_bytes(*id));
+        let estimated_bytes = sizes.sum();
+        (chunk_ids, estimated_bytes)
+    }
+
     pub fn get_suffix(self) -> &'static str {
         match self {
             Self::Documents => ".documents",
@@ -59,6 +70,14 @@ pub(crate) struct ChunkLocation {
 }
 
 impl ChunkLocation {
+    pub fn describe(offset: u64, bytes: &[u8]) -> Self {
+        Self {
+            offset,
+            byte_count: bytes.len() as u64,
+            checksum: crc_fast::crc32_iscsi(bytes),
+        }
+    }
+
     pub fn read_chunk<'a>(
         self,
         file: &BlockFile,
@@ -110,11 +129,8 @@ impl SectionWriter {
         mut bytes: &[u8],
         pacer: &mut Pacer,
     ) -> io::Result<ChunkLocation> {
-        let location = ChunkLocation {
-            offset: self.written_bytes + self.buffered_bytes as u64,
-            byte_count: bytes.len() as u64,
-            checksum: crc_fast::crc32_iscsi(bytes),
-        };
+        let location =
+            ChunkLocation::describe(self.written_bytes + self.buffered_bytes as u64, bytes);
         while !bytes.is_empty() {
             let part;
             (part, bytes) = bytes.split_at(bytes.len().min(WRITE_BYTES - self.buffered_bytes));

@@ -24,28 +24,13 @@ pub(crate) fn write_snapshot(
     vector_write: VectorWrite,
     pacer: &mut Pacer,
 ) -> Result<CheckpointManifest, PersistenceError> {
-    let mut manifest = CheckpointManifest {
-        id: rand::random(),
-        snapshot: store.begin_snapshot(),
-        redo_until: 0,
-        chunks: Vec::new(),
-        vector_files: Vec::new(),
-        is_in_place: matches!(vector_write, VectorWrite::InPlace),
-    };
+    let is_in_place = matches!(vector_write, VectorWrite::InPlace);
+    let mut manifest = CheckpointManifest::begin(store, is_in_place);
     write_sections(store, directory, &mut manifest, pacer)?;
-    for (table_id, slot_count) in manifest.snapshot.list_tables() {
-        let Some(table) = store.get_vector_table(table_id) else {
-            continue;
-        };
-        if let Some(damage) = table.get_damage() {
-            return Err(damage.into());
-        }
+    for result in VectorFile::iterate_tables(store, &manifest.snapshot) {
+        let (file, table) = result?;
+        let slot_count = file.slot_count;
         pacer.begin_step("checkpoint_write_vectors")?;
-        let file = VectorFile {
-            table_id,
-            file_id: table.get_file_id(),
-            slot_count,
-        };
         let path = directory.join(file.get_name());
         match vector_write {
             VectorWrite::InPlace => {
@@ -58,9 +43,7 @@ pub(crate) fn write_snapshot(
         }
         manifest.vector_files.push(file);
     }
-    manifest.redo_until = store
-        .get_started_index()
-        .max(manifest.snapshot.get_cursor().log_index);
+    manifest.end_copy(store);
     pacer.wait_for_log()?;
     pacer.begin_step("checkpoint_stage_manifest")?;
     manifest.stage(directory)?;
@@ -77,12 +60,7 @@ fn write_sections(
     let snapshot = &manifest.snapshot;
     let mut writers = Vec::new();
     for section in Section::iterate_sections(snapshot) {
-        let mut chunk_ids = snapshot.list_chunks();
-        chunk_ids.retain(|chunk_id| Section::find(*chunk_id) == Some(section));
-        let estimated_bytes = chunk_ids
-            .iter()
-            .map(|id| snapshot.estimate_chunk_bytes(*id))
-            .sum();
+        let (chunk_ids, estimated_bytes) = section.list_chunks(snapshot);
         pacer.begin_step("checkpoint_write_section")?;
         let path = directory.join(section.get_file_name(manifest.id));
         let writer = SectionWriter::create(&path, estimated_bytes)?;

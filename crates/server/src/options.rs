@@ -102,6 +102,13 @@ pub struct ServerOptions {
 
     #[command(flatten)]
     pub process: ProcessOptions,
+
+    #[command(flatten)]
+    pub backup: vecgraft_backup::RepositoryOptions,
+
+    /// Limit on the bytes that a backup uploads each second, such as 100mb [default: none]
+    #[arg(long, env = "VECGRAFT_BACKUP_MAX_RATE", value_name = "SIZE", value_parser = parse_byte_count)]
+    pub backup_max_rate: Option<u64>,
 }
 
 #[derive(Clone, Debug, clap::Args)]

@@ -10,6 +10,7 @@ use anyhow::ensure;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
+use vecgraft_backup::BackupService;
 use vecgraft_cluster::NodeConfig;
 use vecgraft_model::ClusterVersion;
 use vecgraft_store::VersionRetention;
@@ -25,6 +26,8 @@ const MIN_CLIENT_FILE_DIVISOR: u64 = 4;
 
 pub struct Settings {
     pub access: Arc<Access>,
+    /// `None` on a router, and without `--backup-url`.
+    pub backups: Option<Arc<BackupService>>,
     pub thread_count: usize,
     /// Threads for expensive reads.
     pub pool_thread_count: usize,
@@ -45,7 +48,16 @@ impl Settings {
         )?;
         let vector_file_count =
             u64::from(options.vector_storage == VectorStorage::Disk) * VECTOR_FILE_COUNT;
+        let backups = options.backup.backup_url.is_some().then(|| {
+            let cluster_name = process.cluster_name.clone();
+            BackupService::start(
+                options.backup.clone(),
+                options.backup_max_rate,
+                cluster_name,
+            )
+        });
         Ok(Self {
+            backups: backups.transpose()?,
             ready_max_lag_ms: options.ready_max_lag_ms,
             ..Self::resolve(
                 process,
@@ -87,6 +99,7 @@ impl Settings {
             .map_or_else(get_core_count, |count| count as usize);
         Ok(Self {
             access: Arc::new(Access::load_credentials(options)?),
+            backups: None,
             thread_count,
             pool_thread_count: ReadPool::count_threads(thread_count),
             max_memory_bytes: memory_limits.data_bytes,

@@ -37,6 +37,8 @@ pub const CLIENT: Role = Role("client", Normal, Dynamic);
 pub const READ_POOL: Role = Role("read-pool", Normal, Dynamic);
 /// Takes the publish lock to copy documents, and paces itself.
 pub const CHECKPOINTER: Role = Role("checkpointer", Normal, Fixed(1));
+/// One copies and hashes a backup, takes the publish lock and paces itself. Two more send its requests.
+pub const BACKUP: Role = Role("backup", Normal, Fixed(2));
 /// Takes the publish lock to measure recall, and paces itself.
 pub const CALIBRATION: Role = Role("calibration", Normal, Fixed(1));
 /// Trains one quantizer. In `WORKER`, the pipeline's jobs would wait behind it.

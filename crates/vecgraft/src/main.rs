@@ -1,5 +1,6 @@
 //! The `vecgraft` command line.
 
+mod backup;
 mod cluster;
 mod demo;
 mod init;
@@ -35,6 +36,9 @@ enum Command {
     Import(Box<vecgraft_import::ImportOptions>),
     /// Write the documents of a cluster to Parquet or JSON Lines
     Export(vecgraft_import::ExportOptions),
+    /// Create, list, verify, restore and delete backups in S3-compatible storage or a directory
+    #[command(subcommand)]
+    Backup(Box<backup::BackupCommand>),
     /// Show the replication tree and the state of each node
     Status(status::StatusOptions),
     /// Generate load, measure it and check every answer
@@ -95,6 +99,7 @@ fn main() -> ExitCode {
         Command::Demo(options) => demo::run_demo(options),
         Command::Import(options) => vecgraft_import::run_import(*options),
         Command::Export(options) => vecgraft_import::run_export(options),
+        Command::Backup(command) => backup::run_backup(*command),
         Command::Status(options) => status::run_status(options),
         Command::Bench(command) => vecgraft_bench::run_bench(*command),
     };

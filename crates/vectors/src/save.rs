@@ -195,6 +195,16 @@ impl VectorTable {
         Ok(file.sync_data()?)
     }
 
+    /// Passes the bytes of such a file to `append_bytes`, in order.
+    pub fn export_file(
+        &self,
+        slot_count: u32,
+        mut append_bytes: impl FnMut(&[u8]) -> io::Result<()>,
+    ) -> Result<(), VectorError> {
+        append_bytes(&self.layout.encode_header_block())?;
+        self.visit_steps(slot_count, |_, bytes| Ok(append_bytes(bytes)?))
+    }
+
     /// Makes a new, unused table the owner of a saved file with at least `slot_count` slots. The
     /// caller then imports them all with [`read_saved_bytes`](crate::ChunkImport::read_saved_bytes).
     pub fn adopt_file(

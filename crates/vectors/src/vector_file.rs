@@ -45,9 +45,13 @@ impl FileLayout {
     }
 
     pub fn write_header(self, file: &BlockFile) -> Result<(), VectorError> {
+        Ok(file.write_cached(&self.encode_header_block(), 0)?)
+    }
+
+    pub fn encode_header_block(self) -> Vec<u8> {
         let mut header = self.encode_header();
         header.resize(BLOCK_BYTES, 0);
-        Ok(file.write_cached(&header, 0)?)
+        header
     }
 
     /// Opens a file that must hold at least `slot_count` slots.

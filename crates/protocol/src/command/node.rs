@@ -77,6 +77,11 @@ pub enum NodeCommand {
     Backup {
         name: String,
     },
+    /// `BACKUP.START`: a backup to the node's repository.
+    StartBackup {
+        name: Option<String>,
+    },
+    CancelBackup,
     Save,
     BackgroundSave,
     Shutdown,
@@ -89,6 +94,13 @@ pub(super) fn parse_background_save(
 ) -> Result<NodeCommand, CommandError> {
     arguments.skip_keyword("SCHEDULE");
     Ok(NodeCommand::BackgroundSave)
+}
+
+pub(super) fn parse_start_backup(arguments: &mut Arguments) -> ParsedCommand {
+    let name = (!arguments.is_empty()).then(|| arguments.take_word("backup name"));
+    Ok(NodeCommand::StartBackup {
+        name: name.transpose()?,
+    })
 }
 
 pub(super) fn parse_wait(arguments: &mut Arguments) -> ParsedCommand {

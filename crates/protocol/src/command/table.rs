@@ -169,6 +169,8 @@ static COMMANDS: &[CommandSpec] = {
         Spec("VOTER ADD",      Operator,  NoData, Node(|arguments| node::take_address(arguments).map(NodeCommand::AddVoter))),
         Spec("VOTER REMOVE",   Operator,  NoData, Node(node::parse_remove_voters)),
         Spec("BACKUP",         Operator,  NoData, Node(|arguments| Ok(NodeCommand::Backup { name: arguments.take_word("backup name")? }))),
+        Spec("BACKUP.START",   Operator,  NoData, Node(node::parse_start_backup)),
+        Spec("BACKUP.CANCEL",  Operator,  NoData, Node(|_| Ok(NodeCommand::CancelBackup))),
         Spec("SAVE",           Operator,  NoData, Node(|_| Ok(NodeCommand::Save))),
         Spec("BGSAVE",         Operator,  NoData, Node(node::parse_background_save)),
         Spec("SHUTDOWN",       Operator,  NoData, Node(|_| Ok(NodeCommand::Shutdown))),

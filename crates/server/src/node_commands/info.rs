@@ -16,11 +16,12 @@ use vecgraft_transport::split_address;
 
 pub type WriteSection<B = Arc<Node>, Status = NodeStatus> = fn(&mut InfoText, &Server<B>, &Status);
 
-const SECTIONS: [(&str, WriteSection); 9] = [
+const SECTIONS: [(&str, WriteSection); 10] = [
     ("Server", write_server_section),
     ("Clients", write_clients_section),
     ("Memory", write_memory_section),
     ("Persistence", write_persistence_section),
+    ("Backup", super::backup::write_backup_section),
     ("Stats", write_stats_section),
     ("Replication", write_replication_section),
     ("Modules", write_modules_section),

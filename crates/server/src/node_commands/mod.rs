@@ -1,6 +1,7 @@
 //! Executes the commands that report on, or operate, the node and its cluster.
 
 mod background_save;
+mod backup;
 pub mod info;
 pub mod process;
 
@@ -110,6 +111,8 @@ pub async fn execute_node_command(
                 ("position", Reply::Integer(position.0 as i64)),
             ])
         }
+        NodeCommand::StartBackup { name } => backup::start_backup(server, name).await?,
+        NodeCommand::CancelBackup => backup::cancel_backup(server)?,
         NodeCommand::Save => node.write_checkpoint().await.map(|()| Reply::OK)?,
         NodeCommand::BackgroundSave => background_save::start_background_save(node.clone()).await?,
         NodeCommand::Shutdown => {

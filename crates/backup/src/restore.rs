@@ -1,0 +1,138 @@
+//! Downloads the blocks of a backup, to check them or to write a data directory.
+//!
+//! Invariant: a directory holds `RESTORE_MARKER_NAME`, on which no node starts, from before its
+//! first block until all of its files are durable.
+
+use crate::manifest::{Block, Digest, Manifest};
+use crate::{BackupSummary, Progress, Repository};
+use anyhow::{Context, Result, bail, ensure};
+use fs_err::os::unix::fs::FileExt;
+use fs_err::{File, OpenOptions};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use std::collections::HashSet;
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use tokio::task::spawn_blocking;
+use vecgraft_consensus::mark_backup;
+use vecgraft_disk::{list_file_names, sync_directory};
+use vecgraft_persistence::{LOG_ENTRIES_NAME, RESTORE_MARKER_NAME, import_log};
+
+const MAX_DOWNLOAD_COUNT: usize = 16;
+
+/// Fails unless every block has its hash. With `deletes_damage`, it deletes the damaged blocks, so
+/// that later backups do not reuse them.
+pub async fn verify_backup(
+    repository: &Repository,
+    name: &str,
+    deletes_damage: bool,
+    progress: &Progress,
+) -> Result<BackupSummary> {
+    let manifest = repository.read_manifest(name).await?;
+    let blocks = HashSet::<Block>::from_iter(manifest.iterate_blocks());
+    let total_bytes = blocks.iter().map(|block| block.bytes).sum();
+    progress.total_bytes.store(total_bytes, Relaxed);
+    let find_damage = async |block: Block| {
+        let damage = repository.read_block(block).await?.err();
+        progress.add_block(block.bytes, true);
+        anyhow::Ok(damage.map(|damage| (block, damage)))
+    };
+    let results = (stream::iter(blocks).map(find_damage)).buffer_unordered(MAX_DOWNLOAD_COUNT);
+    let results: Vec<_> = results.try_collect().await?;
+    let (damaged_blocks, errors): (Vec<_>, Vec<_>) = results.into_iter().flatten().unzip();
+    let Some(error) = errors.first() else {
+        return Ok(manifest.summary);
+    };
+    if deletes_damage {
+        repository.delete_blocks(&damaged_blocks).await?;
+    }
+    let count = errors.len();
+    bail!("backup {name:?} is damaged in {count} of its blocks: {error}")
+}
+
+/// `directory` must be empty or absent, or hold an interrupted restore of the same backup, whose
+/// intact blocks are kept. Blocks its thread on the disk.
+pub async fn restore_backup(
+    repository: &Repository,
+    name: &str,
+    directory: &Path,
+    progress: &Progress,
+) -> Result<BackupSummary> {
+    let manifest = repository.read_manifest(name).await?;
+    (progress.total_bytes).store(manifest.summary.total_bytes, Relaxed);
+    let _directory_lock = claim_directory(directory, &manifest)?;
+    for file in &manifest.files {
+        let path = directory.join(&file.name);
+        let parent = path.parent().expect("a file has a directory");
+        fs_err::create_dir_all(parent)?;
+        (restore_file(repository, &path, &file.blocks, progress).await)
+            .with_context(|| format!("cannot restore backup {name:?}"))?;
+        sync_directory(parent)?;
+    }
+    let log = import_log(directory)?;
+    mark_backup(directory, Some(&log), manifest.summary.cluster_name.clone())?;
+    drop(log);
+    fs_err::remove_file(directory.join(LOG_ENTRIES_NAME))?;
+    sync_directory(directory)?;
+    fs_err::remove_file(directory.join(RESTORE_MARKER_NAME))?;
+    sync_directory(directory)?;
+    Ok(manifest.summary)
+}
+
+/// Locks `directory` as a node does, and marks it as an unfinished restore of `manifest`.
+fn claim_directory(directory: &Path, manifest: &Manifest) -> Result<File> {
+    fs_err::create_dir_all(directory)?;
+    let lock = File::open(directory)?;
+    (lock.file().try_lock())
+        .with_context(|| format!("data directory {directory:?} is in use by another process"))?;
+    let marker_path = directory.join(RESTORE_MARKER_NAME);
+    let digest = Digest::compute(&manifest.encode()).format_hex();
+    let marker = format!("{} {digest}\n", manifest.summary.name);
+    let mut names = list_file_names(directory)?;
+    names.retain(|name| name != "lost+found" && name != RESTORE_MARKER_NAME);
+    if let Some(name) = names.first() {
+        ensure!(
+            fs_err::read_to_string(&marker_path).is_ok_and(|text| text == marker),
+            "data directory {directory:?} holds {name:?}: expected an empty directory, or an \
+             interrupted restore of the same backup"
+        );
+    } else {
+        fs_err::write(&marker_path, marker)?;
+        File::open(&marker_path)?.sync_all()?;
+        sync_directory(directory)?;
+    }
+    Ok(lock)
+}
+
+async fn restore_file(
+    repository: &Repository,
+    path: &Path,
+    blocks: &[Block],
+    progress: &Progress,
+) -> Result<()> {
+    let mut options = OpenOptions::new();
+    let file = options.read(true).write(true).create(true).open(path)?;
+    let existing_bytes = file.metadata()?.len();
+    let file = std::sync::Arc::new(file);
+    let restore_block = async |(block, offset): (Block, u64)| {
+        let (reader, writer) = (file.clone(), file.clone());
+        let has_block = move || {
+            let mut bytes = vec![0; block.bytes as usize];
+            reader.read_exact_at(&mut bytes, offset).is_ok() && Block::describe(&bytes) == block
+        };
+        let is_present =
+            offset + block.bytes <= existing_bytes && spawn_blocking(has_block).await?;
+        if !is_present {
+            let bytes = (repository.read_block(block).await?).context("the backup is damaged")?;
+            spawn_blocking(move || writer.write_all_at(&bytes, offset)).await??;
+        }
+        progress.add_block(block.bytes, !is_present);
+        anyhow::Ok(())
+    };
+    let located_blocks = blocks.iter().scan(0, |end_offset, &block| {
+        *end_offset += block.bytes;
+        Some(Ok((block, *end_offset - block.bytes)))
+    });
+    (stream::iter(located_blocks).try_for_each_concurrent(MAX_DOWNLOAD_COUNT, restore_block))
+        .await?;
+    Ok(file.sync_all()?)
+}
