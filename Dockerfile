@@ -8,6 +8,8 @@ COPY tools tools
 RUN cargo build --release --locked --package vecgraft
 
 FROM debian:bookworm-slim
+# The certificate authorities are for an S3 --backup-url.
+RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates && rm -r /var/lib/apt/lists
 RUN useradd --system --uid 10001 vecgraft && install -d -o vecgraft /data
 COPY --from=build /source/target/release/vecgraft /usr/local/bin/vecgraft
 USER 10001

@@ -106,6 +106,7 @@ product as it is.
 - [Redo and following in disk mode](disk-mode-writes.md)
 - [Resident memory under mixed writes](resident-memory.md)
 - [Memory and disk limits, and giving space back](resource-limits.md)
+- [Backups to object storage: blocks, the log, and locks](backup-repository.md)
 
 ## Clients
 

@@ -117,7 +117,8 @@ def test_restore_backups_taken_under_writes(
         keys.check_node(restored, position)
         assert restored.get_info()["rebuild_count"] == "0"
         repository.run_command("delete", name)
-    assert repository.list_backups() == {} and repository.list_blocks() == []
+    assert repository.list_backups() == {}
+    assert repository.list_blocks() == []
 
 
 def test_send_only_the_log_or_else_the_changed_blocks(
@@ -258,7 +259,8 @@ def test_keep_all_blocks_while_a_manifest_is_damaged(
     assert repository.list_blocks() == blocks
     (repository.directory / "blocks" / "notes.txt").touch()
     repository.run_command("delete", "first")
-    assert repository.list_blocks() == [] and (repository.directory / "blocks/notes.txt").exists()
+    assert repository.list_blocks() == []
+    assert (repository.directory / "blocks/notes.txt").exists()
 
 
 def test_survive_a_restart_of_the_storage(cluster: Cluster, s3_server: S3Server) -> None:

@@ -93,7 +93,7 @@ impl Manifest {
             .context("its manifest is damaged: the header or the checksum is wrong")?;
         ensure!(
             version == FORMAT_VERSION,
-            "its manifest has format version {version}: expected {FORMAT_VERSION}"
+            "its manifest has format version {version}, but this release reads only {FORMAT_VERSION}"
         );
         let manifest: Self = serde_json::from_str(json).context("its manifest is damaged")?;
         for File { name, .. } in &manifest.files {
