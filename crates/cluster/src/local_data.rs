@@ -106,7 +106,7 @@ async fn confirm_snapshot(
     }
 }
 
-/// Fails if the log has failed, unless the disk is full and has room for `snapshot` in place of the
+/// Fails if the log has failed, unless the disk is full and has space for `snapshot` in place of the
 /// node's files. With `keeps_files`, these free no space.
 fn check_space(context: &Context, snapshot: &Manifest, keeps_files: bool) -> Result<(), NodeError> {
     let (log, directory) = (&context.log, &context.directory);

@@ -38,7 +38,7 @@ impl Node {
         self.context.writes.is_accepting() && self.context.local.get_serving_store().is_some()
     }
 
-    /// Resolves once the write queue has room. Await it before each [`Self::submit`].
+    /// Resolves once the write queue has capacity. Await it before each [`Self::submit`].
     pub async fn wait_for_write_capacity(&self) {
         self.context.writes.wait_for_capacity().await;
     }

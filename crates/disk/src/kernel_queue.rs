@@ -84,7 +84,7 @@ pub(crate) fn create_signal() -> io::Result<AsyncFd<OwnedFd>> {
 }
 
 impl<Owner> KernelQueue<Owner> {
-    /// Fails if the system's `fs.aio-max-nr` has no room for `depth` reads.
+    /// Fails if the system's `fs.aio-max-nr` has no capacity for `depth` reads.
     pub fn new(depth: usize) -> io::Result<Self> {
         let mut context: libc::c_ulong = 0;
         // SAFETY: The kernel writes one `aio_context_t`, which is an unsigned long, to `context`.

@@ -1,7 +1,8 @@
 //! Counts the matches in one segment without listing them, for an earlier state of the index.
 
+use crate::compiler::CompiledFilter;
 use crate::document_match::matches_predicate;
-use crate::predicate::{CompiledFilter, Predicate};
+use crate::predicate::Predicate;
 use crate::reader::{IndexReader, find_listed_rows};
 use crate::segment::*;
 use crate::segment_rows::{SEGMENT_ROW_COUNT, get_segment_rows};

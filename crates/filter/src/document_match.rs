@@ -2,9 +2,10 @@
 //!
 //! Invariant: the result equals that of an index that holds the document.
 
+use crate::compiler::CompiledFilter;
 use crate::field_types::parse_field_key;
 use crate::numeric_index::encode_key;
-use crate::predicate::{CompiledFilter, Predicate};
+use crate::predicate::Predicate;
 use crate::segment::{DocumentFields, get_expiry, visit_terms};
 use crate::term::Term;
 use crate::term_set::TermSet;

@@ -3,8 +3,9 @@
 //! Operands are assumed to be independent. Invariant: an estimate depends only on the rows and their
 //! documents, so all nodes choose the same method at one position.
 
+use crate::compiler::CompiledFilter;
 use crate::counts::{ChangedRows, NoChanges, count_members, count_rows};
-use crate::predicate::{CompiledFilter, Predicate};
+use crate::predicate::Predicate;
 use crate::reader::IndexReader;
 use crate::sketch::list_sketched_fields;
 use smallvec::SmallVec;

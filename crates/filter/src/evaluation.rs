@@ -6,10 +6,11 @@
 //!
 //! Invariant: the rows are exactly the members that `row_check` accepts.
 
+use crate::compiler::CompiledFilter;
 use crate::estimate::combine_counts;
 use crate::key_ranges::KeyRanges;
 use crate::postings::Postings;
-use crate::predicate::{CompiledFilter, Predicate};
+use crate::predicate::Predicate;
 use crate::reader::{IndexReader, find_listed_rows, open_segment};
 use crate::row_check::retain_rows;
 use crate::rows::{MAX_LIST_LENGTH, RowBits, RowUnion, Rows, retain_listed, sort_rows};

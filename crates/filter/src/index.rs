@@ -1,7 +1,7 @@
 //! The filter index of one set of rows: a list of segments.
 
+use crate::compiler::encode_expired_keys;
 use crate::numeric_index::BUILT_BUCKET_LENGTH;
-use crate::predicate::encode_expired_keys;
 use crate::segment::{Segment, VectorOnlyDocument};
 use crate::segment_rows::get_segment_index;
 use parking_lot::Mutex;

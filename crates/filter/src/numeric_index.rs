@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 const MAX_BUCKET_LENGTH: usize = 256;
-/// Leaves room for inserts before the first split.
+/// Leaves capacity for inserts before the first split.
 pub(crate) const BUILT_BUCKET_LENGTH: usize = MAX_BUCKET_LENGTH / 4 * 3;
 const OFFSET_BITS: u32 = SEGMENT_ROW_COUNT.ilog2();
 /// The key of a NaN, which is never stored.

@@ -1,11 +1,12 @@
 //! Evaluates a predicate on given rows, one term at a time for up to 64 rows.
 
+use crate::compiler::CompiledFilter;
 use crate::document_match::{contains_any_term, contains_phrase};
 use crate::field_reader::{FieldReader, GROUP_ROW_COUNT};
 use crate::field_types::ValueCheck;
 use crate::fingerprint::{NO_TERM, SEVERAL_TERMS};
 use crate::index::FilterIndex;
-use crate::predicate::{CompiledFilter, Predicate};
+use crate::predicate::Predicate;
 use crate::reader::{IndexReader, find_listed_rows};
 use crate::segment_rows::SEGMENT_ROW_COUNT;
 use crate::term::Term;

@@ -186,7 +186,7 @@ impl TermTable {
         }
     }
 
-    /// Makes room for `term_count` terms in all.
+    /// Reserves capacity for `term_count` terms in all.
     pub fn reserve_terms(&mut self, term_count: usize) {
         if term_count + self.buckets.len() / MAX_BUCKETS_PER_GAP >= self.buckets.len() {
             self.rebuild_buckets(term_count);

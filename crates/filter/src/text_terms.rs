@@ -1,8 +1,9 @@
 //! Compiles the words, phrases and affixes of a query.
 
 use crate::analyzer::{StopWords, compute_stem, find_stem_language};
+use crate::compiler::Compiler;
 use crate::expansion::Pattern;
-use crate::predicate::{Compiler, Predicate};
+use crate::predicate::Predicate;
 use crate::scoring::Source;
 use crate::term::Term;
 use crate::tokenizer::split_words;

@@ -56,7 +56,7 @@ pub struct WriteLinkRequest {
     /// The link's writes are valid only in this leadership.
     #[n(2)]
     pub leadership_nonce: u64,
-    /// The router has no room for a larger reply to one transaction.
+    /// The router has no memory for a larger reply to one transaction.
     #[n(3)]
     pub max_reply_bytes: usize,
 }

@@ -2,7 +2,7 @@
 //!
 //! That node finds the oldest position of its reads with a [`ReadHorizon`] and reports it. The holder
 //! keeps its undo log from there with [`RecentVersions`], within the undo log's own memory limit. It also
-//! keeps the tables that were dropped since, as long as the store's memory limit has room for them.
+//! keeps the tables that were dropped since, as long as they fit the store's memory limit.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};

@@ -166,7 +166,7 @@ impl<Store> Lifecycle<Store> {
         (self.generation, self.rebuild_count)
     }
 
-    /// `is_due` says whether the log calls for a checkpoint. A read replica serves first.
+    /// `is_due` says whether the size of the log requires a checkpoint. A read replica serves first.
     pub fn needs_checkpoint(&self, is_read_replica: bool, is_due: impl FnOnce() -> bool) -> bool {
         let can_add_links = self.checkpoint_lacks_links && self.progress.holds_shared_graph;
         self.is_complete()

@@ -13,7 +13,7 @@ use std::ops::{Deref, DerefMut};
 const MAPPED_MIN_BYTES: usize = 256 << 10;
 /// A mapping is counted and released in multiples of this, which is a multiple of any page size.
 const STEP_BYTES: usize = 64 << 10;
-/// A buffer has spare room of about its length divided by this. All stripes fill at the same rate, so
+/// A buffer has spare capacity of about its length divided by this. All stripes fill at the same rate, so
 /// doubling would double the memory of the whole store within one batch.
 const SPARE_DIVISOR: usize = 8;
 

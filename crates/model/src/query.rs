@@ -324,7 +324,7 @@ impl SearchResponse {
         self.string_ends.len()
     }
 
-    /// Makes room for `byte_count` bytes of keys, names and values in all.
+    /// Reserves capacity for `byte_count` bytes of keys, names and values in all.
     pub fn reserve_bytes(&mut self, byte_count: usize) {
         (self.buffer).reserve_exact(byte_count.saturating_sub(self.buffer.len()));
     }

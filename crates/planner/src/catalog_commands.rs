@@ -13,7 +13,7 @@ const MAX_INDEX_COUNT: usize = 1024;
 const MAX_ALIAS_COUNT: usize = 4096;
 /// A table takes 12 or more memory mappings, and Linux allows a process 65,530 by default.
 const MAX_TABLE_COUNT: usize = 2048;
-/// A record that changes the catalog carries all of it, and must leave room for documents.
+/// A record that changes the catalog carries all of it, and must leave space for documents.
 const MAX_CATALOG_BYTES: usize = 32 << 20;
 
 impl BatchPlan<'_> {

@@ -7,7 +7,6 @@
 //! Invariant: a [`Manifest`] has passed `check_invariants`, so its ranges are safe to use.
 
 use crate::chunk::Extent;
-use crate::sections::CHECKSUM_BYTES;
 use crate::{ChunkId, GraphHeader, KeyRank, SnapshotError};
 use serde::{Deserialize, Serialize, Serializer};
 use std::ops::Range;
@@ -17,6 +16,7 @@ use vecgraft_memory::CONTIGUOUS_ROW_COUNT;
 use vecgraft_model::{ClusterVersion, Cursor, Lineage, TableId};
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::keyspace::ShardLayout;
+use vecgraft_vectors::Fingerprint;
 
 /// 32 TiB in chunks of the largest size.
 const MAX_CHUNK_COUNT: u64 = 1 << 24;
@@ -163,7 +163,8 @@ impl Manifest {
         get_rank(slots.start)..get_rank(slots.end)
     }
 
-    /// Exact except for documents, which count with the mean size in their stripe. The estimates of all chunks add up to [`Self::get_total_bytes`].
+    /// Exact except for documents, which count with the mean size in their stripe.
+    /// The estimates of all chunks add up to [`Self::get_total_bytes`].
     pub fn estimate_chunk_bytes(&self, chunk_id: ChunkId) -> u64 {
         self.locate_chunk(chunk_id).map_or(0, |(extent, rows)| {
             rows.len() as u64 * u64::from(extent.row_bytes)
@@ -384,7 +385,7 @@ impl Manifest {
             ChunkId::Checksums { table_id, .. } => create_extent(
                 table_id,
                 find_table(table_id)?.vectors.row_count,
-                CHECKSUM_BYTES,
+                Fingerprint::BYTE_COUNT,
             ),
         }
     }

@@ -9,7 +9,6 @@ use vecgraft_state::table::Table;
 use vecgraft_vectors::{AlignedBuffer, ChunkImport, Fingerprint, VectorError};
 
 pub(crate) const LABEL_BYTES: usize = size_of::<u64>();
-pub(crate) const CHECKSUM_BYTES: usize = Fingerprint::BYTE_COUNT;
 
 thread_local! {
     static IMPORT_BUFFER: RefCell<AlignedBuffer> = RefCell::default();
@@ -42,7 +41,7 @@ pub(crate) fn export_table_chunk(
         }
         (ChunkId::Checksums { .. }, _) => {
             let fingerprints = slots.map(|slot| table.vectors.peek_fingerprint(SlotIndex(slot)));
-            output.extend(fingerprints.flat_map(<[u8; CHECKSUM_BYTES]>::from));
+            output.extend(fingerprints.flat_map(<[u8; Fingerprint::BYTE_COUNT]>::from));
         }
         (ChunkId::Links { .. } | ChunkId::Codes { .. }, None)
         | (ChunkId::Documents { .. } | ChunkId::Labels { .. } | ChunkId::KeyRange { .. }, _) => {}
@@ -63,7 +62,7 @@ pub(crate) fn import_checksums(
     slots: Range<u32>,
     bytes: &[u8],
 ) -> Result<(), String> {
-    check_byte_count(bytes, slots.len() * CHECKSUM_BYTES)?;
+    check_byte_count(bytes, slots.len() * Fingerprint::BYTE_COUNT)?;
     let fingerprints = Vec::from_iter(bytes.as_chunks().0.iter().copied().map(Fingerprint::from));
     table
         .vectors

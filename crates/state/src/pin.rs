@@ -265,15 +265,6 @@ impl UndoReader {
         })
     }
 
-    /// Lists every document that a record has replaced since the position, later versions too.
-    pub fn list_replaced_documents(&self) -> impl Iterator<Item = (DocumentId, Document<'_>)> {
-        (self.later_versions.iter().enumerate()).flat_map(move |(step_index, version)| {
-            (version.changed_ids.iter().enumerate()).filter_map(move |(change_index, &id)| {
-                Some((id, self.get_old_document((step_index, change_index))?))
-            })
-        })
-    }
-
     /// Returns the document that an id had at the position. `state` is from [`Self::lock_state`].
     #[inline]
     pub fn get_document<'a>(&'a self, state: &'a State, id: DocumentId) -> Option<Document<'a>> {

@@ -90,7 +90,7 @@ impl ReplyCharge {
         Ok(charge)
     }
 
-    /// Makes room for `byte_count` bytes and one copy of them, or takes the whole budget.
+    /// Reserves `byte_count` bytes and one copy of them, or takes the whole budget.
     pub fn grow_for_copy(&mut self, byte_count: usize) -> Result<(), CommandError> {
         self.grow_to((2 * byte_count).min(get_unretained_bytes()))
     }
@@ -108,7 +108,7 @@ impl ReplyCharge {
         }
     }
 
-    /// Fails, and charges nothing more, if the budget has no room for a reply of `byte_count` bytes.
+    /// Fails, and charges nothing more, if the budget has no capacity for a reply of `byte_count` bytes.
     #[inline]
     pub fn grow_to(&mut self, byte_count: usize) -> Result<(), CommandError> {
         let charged_bytes = byte_count / STEP_BYTES * STEP_BYTES;

@@ -1,5 +1,5 @@
-//! The cost model of searches: it chooses between a traversal, a scan of codes and an exact search, and keeps long searches off
-//! the event loops.
+//! The cost model of searches: it chooses between a traversal, a scan of codes and an exact search,
+//! and keeps long searches off the event loops.
 //!
 //! Invariant: a choice of method depends only on the request and on replicated state, never on time
 //! or on the node, so all nodes give the same answer.

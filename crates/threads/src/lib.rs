@@ -107,7 +107,7 @@ impl ThreadRole {
         let _ = CString::new(self.0).map(|name| rustix::thread::set_name(&name));
         let result = match self.1 {
             Priority::Background if SPAWNER.is_ok() && !IS_BACKGROUND.replace(true) => {
-                priority::increase_niceness()
+                priority::increase_niceness(get_core_count())
             }
             _ => Ok(()),
         };

@@ -27,8 +27,8 @@ pub(crate) enum Priority {
 }
 
 /// On Linux, niceness belongs to the thread, and new threads inherit it.
-pub(crate) fn increase_niceness() -> io::Result<()> {
-    let increment = match crate::get_core_count() < MIN_LARGE_CORE_COUNT {
+pub(crate) fn increase_niceness(core_count: usize) -> io::Result<()> {
+    let increment = match core_count < MIN_LARGE_CORE_COUNT {
         true => SMALL_NODE_NICENESS_INCREMENT,
         false => BACKGROUND_NICENESS_INCREMENT,
     };

@@ -6,13 +6,14 @@
 use crate::buffer_pool::MAX_PART_BYTES;
 use crate::chunk_source::ChunkSource;
 use crate::compression::compress_sections;
+use crate::error::Refusal;
 use crate::large_document::send_large_document;
 use crate::member::Member;
 use crate::packing::{is_packable, pack_chunk};
 use crate::planning::SwarmId;
 use crate::planning::schedule::OFFER_COUNT;
 use crate::protocol::{
-    ChunkHeader, ChunkReply, ChunkRequest, PartRequest, Payload, ReadGrant, ReadReply, Refusal,
+    ChunkHeader, ChunkReply, ChunkRequest, PartRequest, Payload, ReadGrant, ReadReply,
     SEND_TIMEOUT, send_chunk_bytes,
 };
 use crate::{Transfer, TransferError};

@@ -1,9 +1,10 @@
 //! Where an admitted chunk connection reads from: a donor's store, or a relay's loader.
 
+use crate::error::Refusal;
 use crate::member::Member;
 use crate::planning::admission::Receiver;
 use crate::planning::{SourceRole, SwarmId};
-use crate::protocol::{ReadReply, Refusal, SEND_TIMEOUT};
+use crate::protocol::{ReadReply, SEND_TIMEOUT};
 use crate::swarm::Swarm;
 use crate::{Transfer, TransferError};
 use std::sync::{Arc, Weak};

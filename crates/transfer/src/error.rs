@@ -1,6 +1,7 @@
 //! Failures of a snapshot transfer.
 
-use crate::protocol::Refusal;
+use minicbor::{Decode, Encode};
+use std::time::Duration;
 use vecgraft_store::SnapshotError;
 use vecgraft_transport::TransportError;
 
@@ -40,5 +41,29 @@ impl TransferError {
 impl From<std::io::Error> for TransferError {
     fn from(error: std::io::Error) -> Self {
         Self::Transport(error.into())
+    }
+}
+
+/// Why another node does not grant a request.
+#[derive(Clone, Debug, Encode, Decode, thiserror::Error)]
+pub enum Refusal {
+    #[error("it is not serving")]
+    #[n(0)]
+    NotServing,
+    #[error("it has reached its limit of receivers; retry_delay is {retry_delay:?}")]
+    #[n(1)]
+    Busy {
+        #[n(0)]
+        retry_delay: Duration,
+    },
+    /// The node's state cannot supply this manifest or chunk, or not yet.
+    #[error("{0}")]
+    #[n(2)]
+    Unavailable(#[n(0)] String),
+}
+
+impl From<SnapshotError> for Refusal {
+    fn from(error: SnapshotError) -> Self {
+        Self::Unavailable(error.to_string())
     }
 }

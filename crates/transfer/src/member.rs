@@ -3,11 +3,12 @@
 
 use crate::TransferError;
 use crate::buffer_pool::BufferPool;
+use crate::error::Refusal;
 use crate::planning::admission::{Admission, Receiver};
 use crate::planning::schedule::Schedule;
 use crate::planning::sources::Sources;
 use crate::planning::{SourceIndex, SourceRole, SwarmId};
-use crate::protocol::{JoinGrant, PartRequest, ReadGrant, Refusal};
+use crate::protocol::{JoinGrant, PartRequest, ReadGrant};
 use crate::sink::ChunkSink;
 use crate::unfair_mutex::UnfairMutex;
 use parking_lot::{Mutex, RwLock};

@@ -13,7 +13,7 @@
 //! Every manifest in a message is an outline. A `JoinReply` and a `HeaderReply` are sent as
 //! `Some`, after a `None` for each `HEARTBEAT_INTERVAL` for which the sender is busy with them.
 
-use crate::TransferError;
+use crate::error::{Refusal, TransferError};
 use crate::planning::member_list::Introduction;
 use crate::planning::{SourceRole, SwarmId};
 use crate::receive_window::ReceiveWindow;
@@ -25,7 +25,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::task::AbortOnDropHandle;
 use vecgraft_model::NodeAddress;
-use vecgraft_store::{ChunkId, KeyRank, LargeDocument, Manifest, PartBounds, SnapshotError};
+use vecgraft_store::{ChunkId, KeyRank, LargeDocument, Manifest, PartBounds};
 use vecgraft_transport::{PeerConnection, TransportError};
 
 /// A receiver abandons a connection on which no byte has arrived for this long.
@@ -119,29 +119,6 @@ pub struct ReadGrant {
     /// As in a [`ChunkReply`].
     #[n(2)]
     pub announced_indexes: Vec<u32>,
-}
-
-#[derive(Clone, Debug, Encode, Decode, thiserror::Error)]
-pub enum Refusal {
-    #[error("it is not serving")]
-    #[n(0)]
-    NotServing,
-    #[error("it has reached its limit of receivers; retry_delay is {retry_delay:?}")]
-    #[n(1)]
-    Busy {
-        #[n(0)]
-        retry_delay: Duration,
-    },
-    /// The node's state cannot supply this manifest or chunk, or not yet.
-    #[error("{0}")]
-    #[n(2)]
-    Unavailable(#[n(0)] String),
-}
-
-impl From<SnapshotError> for Refusal {
-    fn from(error: SnapshotError) -> Self {
-        Self::Unavailable(error.to_string())
-    }
 }
 
 #[derive(Encode, Decode)]

@@ -1,9 +1,10 @@
 //! Answers a transfer connection: a join, a request for graph headers or chunks, or a memory check.
 
 use crate::chunk_sender::serve_chunks;
+use crate::error::Refusal;
 use crate::planning::SwarmId;
 use crate::protocol::{
-    HeaderReply, Hello, JoinReply, JoinRequest, Payload, Refusal, SEND_TIMEOUT, describe_content,
+    HeaderReply, Hello, JoinReply, JoinRequest, Payload, SEND_TIMEOUT, describe_content,
     run_with_heartbeats, send_chunk_bytes,
 };
 use crate::{Transfer, TransferError};

@@ -1,8 +1,9 @@
 //! Where a fetch puts its chunks, and from where it relays them.
 
 use crate::TransferError;
+use crate::error::Refusal;
 use crate::planning::SourceRole;
-use crate::protocol::{PartRequest, Refusal};
+use crate::protocol::PartRequest;
 use crate::vector_installer::VectorInstaller;
 use vecgraft_store::{
     ChunkId, ChunkPart, GraphHeader, KeyRank, LinkLoader, Loader, PartBounds, SnapshotError,

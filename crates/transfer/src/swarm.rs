@@ -3,10 +3,11 @@
 //! Invariant: a swarm holds one manifest, a list of addresses and no other data. Unless the manifest lists
 //! vectors only, it pins the log from its cursor. It ends when its last connection does.
 
+use crate::error::Refusal;
 use crate::planning::SwarmId;
 use crate::planning::admission::DONOR_RECEIVER_COUNT;
 use crate::planning::member_list::MemberList;
-use crate::protocol::{JoinGrant, JoinRequest, Refusal};
+use crate::protocol::{JoinGrant, JoinRequest};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};

@@ -1,9 +1,10 @@
 //! A node's entry point for sending and fetching snapshots.
 
+use crate::error::Refusal;
 use crate::member::Member;
 use crate::planning::SwarmId;
 use crate::planning::admission::Admission;
-use crate::protocol::{JoinRequest, Refusal};
+use crate::protocol::JoinRequest;
 use crate::receive_window::SendPaths;
 use crate::serve::{COPY_BUDGET_BYTES, serve_peer};
 use crate::sink::ChunkSink;

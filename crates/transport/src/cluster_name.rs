@@ -15,14 +15,6 @@ pub fn parse_cluster_name(text: &str) -> Result<String, String> {
     }
 }
 
-/// Formats `name` as the flag that sets it, for error messages.
-pub fn describe_cluster_name(name: Option<&str>) -> String {
-    match name {
-        Some(name) => format!("--cluster-name {name}"),
-        None => "no --cluster-name".to_owned(),
-    }
-}
-
 /// Fails unless a node with `own_name` may exchange messages with one that has `peer_name`.
 pub fn check_cluster_name(
     own_name: Option<&str>,

@@ -1,6 +1,6 @@
 //! Failures of a connection between nodes.
 
-use crate::{VersionRange, describe_cluster_name};
+use crate::VersionRange;
 use std::io;
 use std::path::PathBuf;
 
@@ -61,4 +61,12 @@ pub enum TransportError {
     InvalidCertificate(io::Error),
     #[error("cannot use TLS file {}: {reason}", path.display())]
     TlsFile { path: PathBuf, reason: String },
+}
+
+/// Formats `name` as the flag that sets it, for error messages.
+pub fn describe_cluster_name(name: Option<&str>) -> String {
+    match name {
+        Some(name) => format!("--cluster-name {name}"),
+        None => "no --cluster-name".to_owned(),
+    }
 }

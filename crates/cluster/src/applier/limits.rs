@@ -236,7 +236,7 @@ impl Applier {
         *local.peer_limits.lock() = compute_peer_limits(&nodes, &voters);
     }
 
-    /// Returns once the store's write buffers have room for another record. Fails if the store is
+    /// Returns once the store's write buffers have capacity for another record. Fails if the store is
     /// damaged, or the state has changed since the action began.
     pub(super) fn check_store(&self, store: &Store) -> Outcome<()> {
         let context = &self.context;

@@ -195,7 +195,7 @@ impl WriteQueue {
         pending.awake_thread_count -= 1;
     }
 
-    /// Wakes the lookahead threads and the callers that the size of the backlog calls for.
+    /// Wakes lookahead threads if writes await a search, and submitters when `is_full` becomes false.
     fn publish_backlog(&self, pending: &mut Pending) {
         while pending.lacks_lookahead_thread() && self.search_needed.notify_one() {
             pending.awake_thread_count += 1;

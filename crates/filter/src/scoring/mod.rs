@@ -13,15 +13,15 @@ pub use candidates::{CandidatePlan, SegmentLists};
 pub(crate) use terms::{ScoredTerms, Source};
 
 use crate::analyzer::StopWords;
+use crate::compiler::CompiledFilter;
 use crate::document_match::matches_predicate;
 use crate::frequencies::MAX_LENGTH;
-use crate::predicate::{CompiledFilter, Predicate};
+use crate::predicate::Predicate;
 use crate::segment::DocumentFields;
 use crate::term::{Term, hash_term};
 use crate::text_terms::list_text_fields;
 use crate::tokenizer::visit_words;
 use smallvec::SmallVec;
-use statistics::Statistics;
 use std::borrow::Cow;
 use std::sync::Arc;
 use vecgraft_model::{IndexDefinition, ScoreFunction};
@@ -46,6 +46,23 @@ struct DocumentWords {
     frequencies: SmallVec<[Frequency; 8]>,
     /// One for each TEXT field.
     lengths: SmallVec<[u16; 4]>,
+}
+
+struct Statistics {
+    document_count: u64,
+    total_length: u128,
+    /// The documents that have each term, in any TEXT field.
+    match_counts: Vec<u64>,
+}
+
+impl Statistics {
+    fn new(term_count: usize) -> Self {
+        Self {
+            document_count: 0,
+            total_length: 0,
+            match_counts: vec![0; term_count],
+        }
+    }
 }
 
 /// Scores the matches of one query. Add each segment of the index, and then call `finish_statistics`.

@@ -3,7 +3,7 @@
 //! As in `counts`, the share of a changed row is left out, and that of its old document is added.
 
 use super::terms::ScoredTerm;
-use super::{DocumentWords, Scorer};
+use super::{DocumentWords, Scorer, Statistics};
 use crate::counts::ChangedRows;
 use crate::evaluation::select_rows;
 use crate::reader::{IndexReader, open_segment};
@@ -15,23 +15,6 @@ use roaring::RoaringBitmap;
 
 /// The words that are looked up in one hold of a lock.
 const SOURCE_GROUP_SIZE: usize = 32;
-
-pub(super) struct Statistics {
-    pub document_count: u64,
-    pub total_length: u128,
-    /// The documents that have each term, in any TEXT field.
-    pub match_counts: Vec<u64>,
-}
-
-impl Statistics {
-    pub fn new(term_count: usize) -> Self {
-        Self {
-            document_count: 0,
-            total_length: 0,
-            match_counts: vec![0; term_count],
-        }
-    }
-}
 
 /// The rows of one segment for which the index must not be counted.
 struct ExcludedRows<'a, Changes> {

@@ -5,8 +5,9 @@
 use super::Sketches;
 use super::column::{Page, SketchColumn, summarize_sketches};
 use super::layout::PAGE_ENTRY_COUNT;
+use crate::compiler::CompiledFilter;
 use crate::fingerprint::{NO_TERM, SEVERAL_TERMS};
-use crate::predicate::{CompiledFilter, Predicate};
+use crate::predicate::Predicate;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 

@@ -31,7 +31,7 @@ pub struct ReadBatch {
     pub routing_wait: Duration,
     /// The longest wait for a `min_position`.
     pub position_timeout: Duration,
-    /// What the sender has room for.
+    /// What the sender has memory for.
     pub max_reply_bytes: usize,
 }
 

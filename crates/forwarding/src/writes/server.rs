@@ -29,7 +29,7 @@ pub trait WriteHost {
     type Permit;
 
     fn parse_write(&self, request: EncodedRequest) -> Self::Write;
-    /// Waits for room in the write queue, and for the end of a handover.
+    /// Waits for capacity in the write queue, and for the end of a handover.
     fn acquire_permit(&self) -> impl Future<Output = Self::Permit> + Send;
     /// Returns `write` if `condition` selects `AskAgain`.
     fn submit_write(

@@ -13,7 +13,8 @@ use vecgraft_model::SlotIndex;
 const MAX_UNRESOLVED_COUNT: usize = 2;
 /// A chosen neighbor's group is within this fraction of its distance from the node.
 const HUB_GROUP_FRACTION: f32 = 0.5;
-/// It is a hub if it occludes this many of the visible candidates outside its group, and this fraction.
+/// A chosen neighbor is a hub if, of the unoccluded candidates outside its group, it occludes at least
+/// this count and this fraction.
 const MIN_HUB_OCCLUDED_COUNT: u32 = 3;
 const MIN_HUB_OCCLUDED_FRACTION: f32 = 0.7;
 /// Those count only if their squared distance from the node is below this multiple of the sum of the

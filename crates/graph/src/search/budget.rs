@@ -67,7 +67,7 @@ impl SearchQuery<'_> {
         }
     }
 
-    /// Leaves room for the candidates that re-ranking needs.
+    /// Leaves capacity for the candidates that re-ranking needs.
     pub(super) fn get_beam_width(&self) -> usize {
         (self.effort as usize).max(self.result_count.saturating_mul(2).saturating_add(12))
     }

@@ -32,7 +32,7 @@ const BEAM_GROUP_FRACTION: f32 = 0.5;
 const CENTRAL_GROUP_FRACTION: f32 = 0.75;
 /// Several groups share a beam if one node of its sample is within this fraction.
 const SHARED_BEAM_FRACTION: f32 = 0.1;
-/// A node with this many links within a group takes no room in the beam of its band.
+/// A node with this many links within a group does not count toward the beam width of its band.
 const MIN_GROUP_LINK_COUNT: u32 = 3;
 /// The members that are expanded after the best one of a group. They link to the query's side.
 const FURTHER_MEMBER_COUNT: usize = 4;

@@ -108,7 +108,7 @@ impl DeferredReads {
     }
 
     /// Makes `outcome` the reply to the first read, and returns that read. Fails with the size of the
-    /// reply if the connection has no room for it.
+    /// reply if the connection has no memory for it.
     pub fn answer_read(
         &mut self,
         requester: &mut impl Requester,

@@ -72,7 +72,7 @@ where
     loop {
         let (stream, address) = accept_socket(&listener).await;
         tasks.retain(|task| !task.is_finished());
-        // The oldest connection makes room, so that silent ones cannot delay a probe.
+        // The oldest connection is closed, so that silent ones cannot delay a probe.
         if tasks.len() == MAX_CONNECTION_COUNT
             && let Some(oldest_task) = tasks.pop_front()
         {

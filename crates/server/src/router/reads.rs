@@ -49,7 +49,7 @@ impl RoutedReads {
         Ok(())
     }
 
-    /// Answers at least one read. If its reply has to wait for room, it runs again afterwards.
+    /// Answers at least one read. If its reply has to wait for memory, it runs again afterwards.
     async fn answer_first_reads(
         &mut self,
         server: &Server<Router>,
@@ -92,7 +92,7 @@ impl RoutedReads {
         requester.finish_deferred_reply().await
     }
 
-    /// Writes the replies for which there is room. Fails with the size of the first if there is none.
+    /// Writes the replies that fit the client memory. Fails with the size of the first if none does.
     fn write_replies(
         &mut self,
         server: &Server<Router>,
