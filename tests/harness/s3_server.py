@@ -1,6 +1,7 @@
 """A MinIO server on loopback, with one bucket and static credentials."""
 
 import os
+import ssl
 import subprocess
 import urllib.request
 from pathlib import Path
@@ -13,12 +14,25 @@ SECRET_ACCESS_KEY = "test-secret/access+key"
 BUCKET = "backups"
 
 
+def create_certificate(certificate_path: Path, key_path: Path) -> None:
+    """Writes a self-signed certificate for 127.0.0.1."""
+    certificate_path.parent.mkdir(parents=True, exist_ok=True)
+    request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=vecgraft"
+    request += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
+    paths = ["-out", str(certificate_path), "-keyout", str(key_path)]
+    subprocess.run([require_program("openssl"), *request.split(), *paths], check=True)
+
+
 class S3Server:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, uses_tls: bool = False) -> None:
         directory.mkdir(parents=True)
         self.directory = directory
         self.port = allocate_port()
-        self.endpoint = f"http://127.0.0.1:{self.port}"
+        self.endpoint = f"{'https' if uses_tls else 'http'}://127.0.0.1:{self.port}"
+        # MinIO uses TLS if it finds a certificate under its home directory.
+        self.certificate_path = directory / ".minio/certs/public.crt" if uses_tls else None
+        if self.certificate_path:
+            create_certificate(self.certificate_path, directory / ".minio/certs/private.key")
         self.credentials_path = directory / "credentials"
         self.credentials_path.write_text(
             f"[default]\naws_access_key_id = {ACCESS_KEY_ID}\n"
@@ -28,6 +42,7 @@ class S3Server:
         # A request that arrives before the storage is ready gets 503, which curl retries.
         command = [require_program("curl"), "--fail", "--silent", "--show-error", "--retry", "5"]
         command += ["--aws-sigv4", "aws:amz:us-east-1:s3", "--config", "-", "--request", "PUT"]
+        command += ["--cacert", str(self.certificate_path)] if uses_tls else []
         subprocess.run(
             [*command, f"{self.endpoint}/{BUCKET}"],
             input=f'user = "{ACCESS_KEY_ID}:{SECRET_ACCESS_KEY}"',
@@ -57,7 +72,8 @@ class S3Server:
                 stderr=log,
             )
         health_url = f"{self.endpoint}/minio/health/cluster"
-        wait_until(lambda: urllib.request.urlopen(health_url).status == 200, "a healthy MinIO")
+        context = ssl.create_default_context(cafile=self.certificate_path)
+        wait_until(lambda: urllib.request.urlopen(health_url, context=context), "a healthy MinIO")
 
     def kill(self) -> None:
         self.process.kill()

@@ -16,8 +16,8 @@ import pytest
 import redis
 import yaml
 
-from harness import allocate_port, get_binary_path, require_program, wait_until
-from harness.s3_server import BUCKET, S3Server
+from harness import allocate_port, get_binary_path, wait_until
+from harness.s3_server import BUCKET, S3Server, create_certificate
 
 ROOT = Path(__file__).parents[2]
 KUBERNETES_VERSION = "1.34"
@@ -137,13 +137,9 @@ class LocalPods:
 def pods(tmp_path: Path) -> Iterator[LocalPods]:
     secret, tls = tmp_path / "secret", tmp_path / "tls"
     secret.mkdir()
-    tls.mkdir()
     (secret / "password").write_text("node-secret")
     (secret / "users").write_text("shop read-write shop-secret\n")
-    request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=vecgraft"
-    request += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE"
-    request += " -keyout tls.key -out tls.crt"
-    subprocess.run([require_program("openssl"), *request.split()], cwd=tls, check=True)
+    create_certificate(tls / "tls.crt", tls / "tls.key")
     shutil.copy(tls / "tls.crt", tls / "ca.crt")
     s3_server = S3Server(tmp_path / "s3")
     shutil.copy(s3_server.credentials_path, secret / "backup-credentials")

@@ -67,6 +67,8 @@ def write_payload(node: Node, prefix: str, byte_count: int) -> None:
         for number in range(byte_count // 8000):
             pipeline.hset(f"{prefix}:{number}", "blob", os.urandom(8000))
         pipeline.execute()
+    # A backup includes the last log entry, whose size must not depend on the batching above.
+    node.execute("HSET", "last", "prefix", prefix)
 
 
 def assert_equal_data(restored: Node, source: Node) -> None:
@@ -74,8 +76,8 @@ def assert_equal_data(restored: Node, source: Node) -> None:
 
 
 @pytest.fixture
-def s3_server(tmp_path: Path) -> Iterator[S3Server]:
-    server = S3Server(tmp_path / "s3")
+def s3_server(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[S3Server]:
+    server = S3Server(tmp_path / "s3", uses_tls=getattr(request, "param", "") == "https")
     yield server
     server.kill()
 
@@ -285,6 +287,45 @@ def test_report_wrong_credentials_without_them_and_read_rotated_ones(
     create_backup(primary, "first")
     for secret in (ACCESS_KEY_ID, SECRET_ACCESS_KEY, "hunter2-key"):
         assert secret not in message + primary.read_log()
+
+
+@pytest.mark.parametrize("s3_server", ["https"], indirect=True)
+def test_check_the_certificate_and_take_credentials_from_the_environment(
+    cluster: Cluster, s3_server: S3Server, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    flags = s3_server.get_flags("shop")
+    del flags["backup_credentials_file"]
+    repository = Repository(flags)
+    monkeypatch.setenv("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY)
+    assert "invalid peer certificate" in repository.run_command("list", fails=True)
+    monkeypatch.setenv("SSL_CERT_FILE", str(s3_server.certificate_path))
+    create_backup(cluster.start_primary(**flags), "first")
+    assert list(repository.list_backups()) == ["first"]
+    flags["backup_url"] = "s3://missing-bucket"
+    assert "NoSuchBucket" in repository.run_command("list", fails=True)
+
+
+def test_continue_a_backup_on_another_voter_after_a_failover_and_restore_three_voters(
+    cluster: Cluster, directory_repository: Repository
+) -> None:
+    repository = directory_repository
+    old_primary, *followers = cluster.start_voters(cluster_name="shop", **repository.flags)
+    keys = StoredKeys(old_primary)
+    write_payload(old_primary, "old", 3 * BLOCK_BYTES)
+    create_backup(old_primary, "first")
+    keys.write_batches(old_primary)
+    old_primary.kill()
+    primary = cluster.wait_for_primary(followers)
+    keys.write_batches(primary)
+    addresses = f"{old_primary.address},{primary.address}"
+    run_backup_command("create", "second", "--address", addresses)
+    assert get_counter(primary, "sent_vector_bytes") == 0
+
+    voters = [cluster.create_node(shards=count, cluster_name="shop-2") for count in (1, 5, 16)]
+    repository.run_command("restore", "second", "--data-dir", voters[1].data_directory)
+    for voter in cluster.start_group(voters):
+        keys.check_node(voter)
 
 
 def test_take_only_a_name_from_the_client(
