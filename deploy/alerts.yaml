@@ -108,6 +108,16 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} cannot write a checkpoint, so its log grows" }
+      # For a daily backup that takes up to 6 hours.
+      - alert: VecgraftBackupStale
+        expr: time() - max by (cluster) (vecgraft_backup_last_success_timestamp_seconds) > 30 * 3600
+        for: 1h
+        labels: { severity: critical }
+        annotations: { summary: "No backup has data of the last 30 hours" }
+      - alert: VecgraftBackupFailed
+        expr: increase(vecgraft_backup_failures_total[1h]) > 0
+        labels: { severity: warning }
+        annotations: { summary: "A backup of {{ $labels.instance }} has failed" }
       - alert: VecgraftGraphRebuilt
         expr: increase(vecgraft_rebuilds_total[1h]) > 0 or (vecgraft_rebuilds_total > 0 and vecgraft_uptime_seconds < 3600)
         labels: { severity: warning }

@@ -39,8 +39,10 @@ def run_promtool(*arguments: object, text: str | None = None) -> None:
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-def test_export_the_metrics_that_alerts_and_documents_name(cluster: Cluster) -> None:
-    primary = cluster.start_primary(http_port=allocate_port())
+def test_export_the_metrics_that_alerts_and_documents_name(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    primary = cluster.start_primary(http_port=allocate_port(), backup_url=tmp_path / "backups")
     router = start_router(cluster, primary, http_port=allocate_port())
     load_products(primary)
     wait_until(lambda: "recall_at_100{" in fetch_path(primary, "/metrics")[1], "a measured recall")
@@ -85,6 +87,8 @@ FAULTS = {
     "DiskFilling": {"disk_available_bytes": "1000-1x", "uptime_seconds": "4000+60x"},
     "DiskFull": {"is_disk_low": "1x"},
     "CheckpointsFailing": {"checkpoint_failures_total": "0+1x"},
+    "BackupStale": {"backup_last_success_timestamp_seconds": "-200000x"},
+    "BackupFailed": {"backup_failures_total": "0+1x"},
     "GraphRebuilt": {"rebuilds_total": "1x"},
     "CredentialsRejected": {"has_credentials_error": "1x"},
     "MixedReleases": {'build_info{instance="b",version="9"}': "1x"},
@@ -95,9 +99,14 @@ FAULTS = {
 def test_fire_each_alert_for_its_fault_and_none_for_a_healthy_node(
     cluster: Cluster, tmp_path: Path
 ) -> None:
-    primary = cluster.start_primary(http_port=allocate_port())
+    primary = cluster.start_primary(http_port=allocate_port(), backup_url=tmp_path / "backups")
     load_products(primary)
     wait_until(lambda: read_samples(primary)["voting_voters"] == 1, "the first checkpoint")
+    backup_metric = "backup_last_success_timestamp_seconds"
+    assert read_samples(primary)[backup_metric] == 0
+    primary.execute("BACKUP.START")
+    backup_time = wait_until(lambda: read_samples(primary)[backup_metric], "the backup")
+    assert backup_time == int(primary.get_info("backup")["backup_last_success_time"])
     samples = read_samples(primary) | {"up": 1, "is_memory_low": 0}
     rules = RULES_PATH.read_text()
     healthy_series = {

@@ -12,6 +12,7 @@ pub fn add_node_metrics(metrics: &mut MetricSet, server: &Server) {
     let status = server.node.get_status();
     add_replication_metrics(metrics, server, &status);
     add_storage_metrics(metrics, server, &status);
+    add_backup_metrics(metrics, server);
     metrics.add_count(
         "forwarded_searches_total",
         "Searches that other nodes have answered for this one.",
@@ -87,6 +88,24 @@ fn add_storage_metrics(metrics: &mut MetricSet, server: &Server, status: &NodeSt
         help,
         checkpoints.duration.as_secs_f64(),
     );
+}
+
+fn add_backup_metrics(metrics: &mut MetricSet, server: &Server) {
+    let Some(status) = server
+        .settings
+        .backups
+        .as_ref()
+        .map(|service| service.get_status())
+    else {
+        return;
+    };
+    metrics.add_value(
+        "backup_last_success_timestamp_seconds",
+        "Unix time of the data in the last backup that this node knows of, or 0.",
+        (status.last_success).map_or(0.0, |summary| summary.time.as_second() as f64),
+    );
+    let help = "Backups that have failed or were cancelled.";
+    metrics.add_count("backup_failures_total", help, status.failure_count);
 }
 
 fn add_index_metrics(metrics: &mut MetricSet, indexes: &[IndexInfo]) {
