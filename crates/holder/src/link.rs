@@ -11,10 +11,11 @@ use std::sync::atomic::Ordering::{Relaxed, Release};
 use std::time::{Duration, Instant};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, yield_now};
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use vecgraft_model::LogIndex;
 use vecgraft_state::holders::VectorRequest;
+use vecgraft_suspension::has_job_backlog;
 use vecgraft_transport::{Packed, PeerConnection, Service, Transport, TransportError};
 
 /// If no byte arrives for this long and a round trip while a request is unanswered, all fail and the
@@ -26,6 +27,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// About 200 KB of queries at 768 dimensions, and 1 ms of the holder's time.
 const MAX_BATCH_LENGTH: usize = 64;
+/// On an event loop with a backlog, a request waits for others until there are this many, or for this long.
+/// A message costs the holder twice as much as the distances of one search.
+const MIN_BACKLOG_BATCH_LENGTH: usize = 8;
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(4);
 /// A holder that failed is asked last for this long, which must exceed `REPLY_TIMEOUT`.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
 
@@ -181,6 +186,13 @@ async fn exchange_messages(
                 call_count = calls.recv_many(&mut new_calls, MAX_BATCH_LENGTH) => if call_count == 0 {
                     return Ok(());
                 }
+            }
+            while has_job_backlog()
+                && new_calls.len() < MIN_BACKLOG_BATCH_LENGTH
+                && new_calls[0].start_time.elapsed() < MAX_BATCH_DELAY
+            {
+                yield_now().await;
+                new_calls.extend(std::iter::from_fn(|| calls.try_recv().ok()));
             }
             let batch =
                 RequestBatch::from_iter(new_calls.drain(..).zip(&mut ids).map(|(call, id)| {

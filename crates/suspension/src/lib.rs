@@ -35,6 +35,7 @@ struct RunningJob {
 
 thread_local! {
     static CURRENT_JOB: Cell<Option<RunningJob>> = const { Cell::new(None) };
+    static HAS_JOB_BACKLOG: Cell<bool> = const { Cell::new(false) };
     static SPARE_STACKS: RefCell<Vec<DefaultStack>> = RefCell::default();
 }
 
@@ -106,6 +107,16 @@ impl<T: 'static> Drop for SuspendableJob<T> {
             self.finish_early();
         }
     }
+}
+
+/// Call it when a job begins to wait. `true` says that this thread has so many other jobs to begin that the
+/// request of that job may wait for theirs.
+pub fn set_job_backlog(has_backlog: bool) {
+    HAS_JOB_BACKLOG.set(has_backlog);
+}
+
+pub fn has_job_backlog() -> bool {
+    HAS_JOB_BACKLOG.get()
 }
 
 pub fn is_in_job() -> bool {

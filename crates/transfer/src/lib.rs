@@ -37,4 +37,5 @@ mod worker;
 
 pub use error::TransferError;
 pub use fetch::Fetch;
+pub use protocol::ChunkRequest;
 pub use transfer::{Transfer, TransferHost};

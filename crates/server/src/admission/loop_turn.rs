@@ -13,6 +13,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 use tokio::task;
 use vecgraft_model::CommandError;
+use vecgraft_suspension::set_job_backlog;
 use vecgraft_threads::read_thread_cpu_time;
 
 /// A search pauses at the first step that ends after this time.
@@ -31,6 +32,8 @@ const CHEAP_TIME_RATIO: u32 = 12;
 const MEAN_SEARCH_COUNT: u32 = 256;
 /// Bounds a sample of `MEAN_RUN_TIME`, and so the time for which a search can be cheap.
 const MAX_SAMPLE: Duration = Duration::from_millis(4);
+/// While this many searches wait for the loop, their requests to a holder share messages.
+const MIN_BACKLOG_COUNT: u32 = 8;
 
 thread_local! {
     /// Of the searches that have ended in the cheap class or have left it.
@@ -107,8 +110,11 @@ impl LoopTurn {
     }
 
     /// Lets the next search begin while this one waits for its vectors.
-    pub fn release_turn(&mut self) {
-        self.turn = None;
+    pub fn release_turn(&mut self, ticket: &Ticket<'_>) {
+        // A search can make 20 requests in turn, so only its first one waits for others.
+        let is_first_wait = self.turn.take().is_some() && self.class == CostClass::Cheap;
+        let waiter_count = ticket.event_loop.turn_queue.get_waiter_count();
+        set_job_backlog(is_first_wait && waiter_count >= MIN_BACKLOG_COUNT);
     }
 
     /// Returns false if the loop has too many long searches, so that this one must begin again on the pool.

@@ -73,7 +73,7 @@ pub(super) async fn try_search_on_loop(
                     job.poll_until_pause(context)
                 });
                 if output.is_pending() {
-                    turn.release_turn();
+                    turn.release_turn(ticket);
                 }
                 output
             });

@@ -108,7 +108,8 @@ async fn keep_loaded_chunks_when_the_only_donor_is_replaced() {
         let fault_bytes = cluster.total_bytes * percent / 100;
         cluster.donors[0].plan_fault(Fault::Death, fault_bytes);
         let replica = cluster.network.start_node(None).await;
-        let run = tokio::spawn(replica.begin_fetch(7).await.unwrap().run());
+        let fetch = replica.begin_fetch(7).await.unwrap();
+        let (manifest, run) = (fetch.get_manifest().clone(), tokio::spawn(fetch.run()));
         while cluster.donors[0].get_sent_bytes() < fault_bytes {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
@@ -120,6 +121,15 @@ async fn keep_loaded_chunks_when_the_only_donor_is_replaced() {
         assert_eq!(new_donor.get_join_count(), 0);
         let (sent_bytes, missing_bytes) =
             (new_donor.get_sent_bytes(), cluster.total_bytes - kept_bytes);
+        // Progress counts each loaded chunk with this estimate, so one repeated chunk fails the test.
+        let requested_chunks = new_donor.list_requested_chunks().into_iter();
+        let requested_bytes: u64 = requested_chunks
+            .map(|id| manifest.estimate_chunk_bytes(id))
+            .sum();
+        assert!(
+            (1..=missing_bytes).contains(&requested_bytes),
+            "requested_bytes {requested_bytes}, missing_bytes {missing_bytes}"
+        );
         // Codes and fingerprints do not shrink on the wire, and the messages add to them.
         assert!(
             kept_bytes > 0 && sent_bytes < missing_bytes + kept_bytes / 100,

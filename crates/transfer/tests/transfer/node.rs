@@ -3,6 +3,7 @@
 
 use crate::source::create_options;
 use parking_lot::Mutex;
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -12,13 +13,14 @@ use tokio::time::sleep;
 use tokio_util::io::InspectReader;
 use vecgraft_log::{Log, LogOptions};
 use vecgraft_model::{NodeRole, NodeStatus, ServingState};
-use vecgraft_store::{LoaderOptions, Store};
-use vecgraft_transfer::{Fetch, Transfer, TransferError, TransferHost};
+use vecgraft_store::{ChunkId, LoaderOptions, Store};
+use vecgraft_transfer::{ChunkRequest, Fetch, Transfer, TransferError, TransferHost};
 use vecgraft_transport::Transport;
 
 /// The variant of the dialer's first request follows its preamble, nonce, two proofs, the frame that ends
 /// the handshake, a frame header and the head of a CBOR array.
 const HELLO_OFFSET: u64 = 6 + 16 + 2 * 32 + 9 + 8 + 1;
+const FRAME_HEADER_BYTES: usize = 8;
 const JOIN_TAG: u8 = 0;
 const READ_TAG: u8 = 1;
 
@@ -42,6 +44,7 @@ struct Link {
     join_count: AtomicU64,
     read_count: AtomicU64,
     received_bytes: AtomicU64,
+    requested_chunks: Mutex<HashSet<ChunkId>>,
     exempts_new_connections: AtomicBool,
     /// A fault, and the value of `sent_bytes` from which it applies.
     fault: Mutex<Option<(Fault, u64)>>,
@@ -152,6 +155,10 @@ impl Node {
         self.link.read_count.load(SeqCst)
     }
 
+    pub fn list_requested_chunks(&self) -> HashSet<ChunkId> {
+        self.link.requested_chunks.lock().clone()
+    }
+
     pub fn exempt_new_connections(&self) {
         self.link.exempts_new_connections.store(true, SeqCst);
     }
@@ -175,6 +182,19 @@ async fn forward_connections(listener: TcpListener, target: std::net::SocketAddr
     while let Ok((client, _)) = listener.accept().await {
         let server = TcpStream::connect(target).await.unwrap();
         tokio::spawn(forward_bytes(client, server, link.clone()));
+    }
+}
+
+/// Removes the complete frames from the start of `frames`.
+fn record_requests(link: &Link, frames: &mut Vec<u8>) {
+    while let Some(length) = frames.first_chunk()
+        && let end = FRAME_HEADER_BYTES + u32::from_le_bytes(*length) as usize
+        && let Some(body) = frames.get(FRAME_HEADER_BYTES..end)
+    {
+        if let Ok(ChunkRequest::Part(request)) = minicbor::decode(body) {
+            link.requested_chunks.lock().insert(request.chunk_id);
+        }
+        frames.drain(..end);
     }
 }
 
@@ -213,7 +233,9 @@ async fn forward_bytes(
         }
     };
     let forward_requests = async {
-        let mut handshake = (&mut client_reader).take(HELLO_OFFSET);
+        let mut frames = Vec::new();
+        let handshake = (&mut client_reader).take(HELLO_OFFSET);
+        let mut handshake = InspectReader::new(handshake, |bytes| frames.extend_from_slice(bytes));
         tokio::io::copy(&mut handshake, &mut server_writer).await?;
         let tag = client_reader.read_u8().await?;
         link.join_count.fetch_add((tag == JOIN_TAG).into(), SeqCst);
@@ -222,8 +244,15 @@ async fn forward_bytes(
             return Ok(0);
         }
         server_writer.write_u8(tag).await?;
-        let count_bytes =
-            |bytes: &[u8]| _ = link.received_bytes.fetch_add(bytes.len() as u64, SeqCst);
+        frames.drain(..HELLO_OFFSET as usize - FRAME_HEADER_BYTES - 1);
+        frames.push(tag);
+        let count_bytes = |bytes: &[u8]| {
+            link.received_bytes.fetch_add(bytes.len() as u64, SeqCst);
+            if tag == READ_TAG {
+                frames.extend_from_slice(bytes);
+                record_requests(&link, &mut frames);
+            }
+        };
         tokio::io::copy(
             &mut InspectReader::new(client_reader, count_bytes),
             &mut server_writer,
