@@ -25,5 +25,24 @@ With both, the applier's system time was 0.06 and 0.02 s. It was 0.15 s in a run
 
 ## The question for separate machines
 
-One machine backs a page in under 3 ms, and the separate ones took about ten times as long. It also cannot give 100 replicas a core each. So only 100 machines
+One machine cannot give 100 replicas a core each, and its memory is often backed already. So only 100 machines
 can tell whether this cause explains all stalls, and whether the slowest replica now serves within 1.5 times a lone one's time.
+
+## On separate machines
+
+100 replicas at once, with the builds in turn; [Performance](../docs/performance.md#many-replicas) has the setup. A fresh huge page took 3 to 6 ms there.
+The earlier build is 2be76fbd, so the two also differ in unrelated commits.
+
+| Build | Median to serve, s | Slowest, s | Stalled in `CatchingUp` | Peak lag of a serving replica: median; p90; highest, s |
+|---|---|---|---|---|
+| After | 10.8 | 13.1 | 0 | 0.4; 0.9; 3.4 |
+| Before | 10.0 | Over 29 | 3 | 4.1; 6.2; 8.5 |
+| After | 10.9 | 15.2 | 0 | 0.3; 0.6; 3.1 |
+| Before | 10.3 | 14.0 | 0 | 2.4; 4.7; 8.0 |
+| After | 11.1 | 15.8 | 0 | 0.3; 0.6; 1.1 |
+
+**The stalls were the visible part of a lag that all replicas had.** Most were caught up at their verification, began to serve, and then fell seconds behind. A busy node cannot forward to
+such a replica. The measurement had checked the lag only once, and now records its peak.
+
+The median to serve is 0.7 s later, and I did not find out why. The target of 1.5 times a lone replica's time is still missed, at 2.2 to 2.6. In a profile of one member the tunnel took 31% of the core,
+fetching and relaying 33%, and index builds 18%. The slowest replicas in the waves and after the kills had a slow transfer and a redo of 5 to 8 s; one machine was among them in both runs.

@@ -91,3 +91,15 @@ that is answered after its client has closed counts as abandoned. In 10 s no hal
 | Not at all | 0.81 | 8, 8 |
 
 A request now grows at most fourfold. Most rounds were the steps of a scan, whose size now doubles: 5 instead of 25 at 100,000 vectors.
+
+## What the remaining misses consist of
+
+The primary of these cases has one core and has just restarted. Its calibration is then urgent, and took 20 to 29% of that core throughout a run, as much as its searches; writes took about half.
+The search effort also moves meanwhile, so a capacity that is measured before a run can be wrong by a third.
+
+| Option | Why it was not built |
+|---|---|
+| No routed or forwarded search on a primary that takes writes | That primary is about a fifth of the capacity. It would fail that many more searches in order to take 20 ms off the write p99. |
+| Niceness for the event loops | It cannot be undone, and it would also put searches behind other processes on the machine. |
+| Hedging the reads of a slow replica | After the loss of one of four replicas the others run at over 90%, so by calculation their queues give the slowest search too. |
+| No holder link to the primary in a large cluster | It removes two thirds of the primary's connections, and a third of the holders at the time when they are needed most. |

@@ -81,3 +81,17 @@ candidate instead of 12 bytes, over the link that the second stage fills, and `r
 Forwarding a whole scan. A request measures 4,096 vectors, so the holder does the same work either way, and a
 forwarded answer would be at the holder's position. `Request` in `holder/src/messages.rs` has room for whole reads,
 under the admission rule of `holder/src/server.rs`.
+
+## Requests of a saturated replica
+
+A marketplace search takes about 1 ms, and its loop polls between slices, so each request had a message of its own. About two thirds of the holder's samples were the cost of that message.
+
+While eight searches wait for a loop, a search's first request now waits for up to 4 ms for others. Later requests of a search do not, because it can make 20 in turn. Without a backlog nothing waits.
+
+| One core each, 64 connections, two runs in turn on a busy machine | Before | After |
+|---|---|---|
+| Holder's CPU time for each search | 114, 116 µs | 63, 68 µs |
+| Its context switches for each search | 0.88, 0.97 | 0.30, 0.27 |
+| The replica's searches/s | 1,020, 871 | 897, 898 |
+
+Without writes, and before this change, such a replica had 0.84 and 0.92 of a full one's rate, and its own CPU was the limit.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use vecgraft_model::TableId;
-use vecgraft_suspension::{JobStack, SuspendableJob};
+use vecgraft_suspension::{JobStack, SuspendableJob, set_job_backlog};
 use vecgraft_transport::{Packed, PeerConnection, Transport, TransportError};
 
 #[derive(Clone, Copy)]
@@ -199,8 +199,9 @@ async fn suspend_and_cancel_reads_on_one_thread() {
     let start_job = |log_index| {
         run_job(move || [log_index, log_index + 1].map(|index| fixture.send_request(index)))
     };
-    // The first round uses the shared link, and the second one this thread's.
-    for connection_count in [1, 2] {
+    // The first round uses the shared link, and the others this thread's. No backlog holds a request for good.
+    for (connection_count, has_backlog) in [(1, false), (2, false), (2, true)] {
+        set_job_backlog(has_backlog);
         while fixture.client.count_connections() < connection_count {
             fixture.client.set_holders(&fixture.holders);
             tokio::time::sleep(Duration::from_millis(5)).await;
