@@ -1,8 +1,8 @@
 //! The thread that decides when to write a checkpoint, and so when the log is purged.
 
+use crate::NodeError;
 use crate::context::Context;
-use crate::local_state::{CheckpointTotals, Event, Lifecycle};
-use crate::{Node, NodeError};
+use crate::local_state::{Event, Lifecycle};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::thread::sleep;
@@ -164,12 +164,6 @@ pub(crate) fn write_checkpoint(
     result?;
     context.handle_event(Event::CheckpointWritten { version, has_links });
     Ok(())
-}
-
-impl Node {
-    pub fn get_checkpoint_totals(&self) -> CheckpointTotals {
-        self.context.local.diagnostics.lock().checkpoint_totals
-    }
 }
 
 /// `duration` is `None` after a failure.

@@ -1,6 +1,7 @@
 //! The handle through which the server uses a node.
 
 use crate::context::Context;
+use crate::local_state::CheckpointTotals;
 use crate::temporary_directory::TemporaryDirectory;
 use crate::{NodeError, PendingWrite, StoreGuard, holders, stream, topology};
 use parking_lot::Mutex;
@@ -214,6 +215,10 @@ impl Node {
         let log = context.log.clone();
         self.run_blocking(move || log.close()).await;
         self.temporary_directory.lock().take();
+    }
+
+    pub fn get_checkpoint_totals(&self) -> CheckpointTotals {
+        self.context.local.diagnostics.lock().checkpoint_totals
     }
 
     /// Returns once `condition` holds or `max_wait` has passed.

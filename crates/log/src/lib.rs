@@ -4,6 +4,7 @@
 //! nothing of what an entry's header or record means.
 
 mod cache;
+mod checksum;
 mod error;
 mod frame;
 mod log;
@@ -20,6 +21,7 @@ mod state;
 mod status;
 mod writer;
 
+pub use checksum::{append_checksum, strip_checksum};
 pub use error::LogError;
 pub use frame::LogEntry;
 pub use log::Log;

@@ -8,6 +8,7 @@
 //! Invariants: a file gets a segment name only after its header is durable. Reads and writes bypass
 //! the page cache, so a read never returns bytes that a failed write left in memory only.
 
+use crate::append_checksum;
 use crate::frame::{FramePrefix, PREFIX_BYTES};
 use crate::read_buffer::{MAX_READ_BYTES, fill_read_buffer};
 use crate::{LogEntry, LogError};
@@ -81,7 +82,7 @@ impl SegmentId {
         header.put_u32_le(salt);
         header.put_u64_le(self.generation);
         header.put_u64_le(self.first_index);
-        header.put_u32_le(crc_fast::crc32_iscsi(&header));
+        append_checksum(&mut header);
         header
     }
 

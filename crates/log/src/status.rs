@@ -9,8 +9,8 @@
 //!
 //! Invariant: the file never names an index above the last durable entry of its generation.
 
-use crate::LogError;
 use crate::state::State;
+use crate::{LogError, append_checksum};
 use bytes::{Buf, BufMut};
 use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
@@ -40,7 +40,7 @@ impl Status {
         bytes.put_u64_le(self.generation);
         bytes.put_u64_le(self.synced_index);
         bytes.put_u64_le(self.commit_index);
-        bytes.put_u32_le(crc_fast::crc32_iscsi(&bytes));
+        append_checksum(&mut bytes);
         bytes
     }
 

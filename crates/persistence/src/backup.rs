@@ -4,7 +4,7 @@
 //!
 //! Invariant: the directory gets its name only after all of its content is durable.
 
-use crate::data_directory::{CHECKPOINT_DIRECTORY, remove_directory_if_present};
+use crate::data_directory::{CHECKPOINT_DIRECTORY, STAGING_PREFIX};
 use crate::manifest_file::CheckpointManifest;
 use crate::pacing::Pacer;
 use crate::write::{VectorWrite, write_snapshot};
@@ -25,9 +25,6 @@ use vecgraft_vectors::SaveControl;
 pub(crate) const LOG_COPY_BYTES: usize = 1 << 20;
 
 const MAX_NAME_BYTES: usize = 100;
-
-/// Starts the name of an unfinished backup. No backup's name starts with a dot.
-const STAGING_PREFIX: &str = ".partial";
 
 /// One backup at a time is all that a serving disk should bear.
 static BACKUP_LOCK: Mutex<()> = Mutex::new(());
@@ -75,13 +72,6 @@ pub fn write_backup(
     sync_directory(parent)?;
     sync_directory(&parent.join(".."))?;
     Ok(position)
-}
-
-/// Removes the backups in `directory` whose writer has ended without finishing them.
-pub(crate) fn remove_unfinished_backups(directory: &Path) -> io::Result<()> {
-    TemporaryDirectory::remove_abandoned(directory, STAGING_PREFIX);
-    // Earlier releases staged every backup under this name, without a lock.
-    remove_directory_if_present(&directory.join(STAGING_PREFIX))
 }
 
 fn shares_file_system(log: &Log, directory: &Path) -> io::Result<bool> {

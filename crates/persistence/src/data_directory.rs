@@ -4,7 +4,6 @@
 //! only in a directory that was unused or holds a node's files.
 
 use crate::PersistenceError;
-use crate::backup::remove_unfinished_backups;
 use crate::manifest_file::is_chunk_file_name;
 use fs_err::{File, OpenOptions};
 use std::collections::HashMap;
@@ -13,10 +12,13 @@ use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
+use vecgraft_disk::TemporaryDirectory;
 use vecgraft_disk::{is_id_name, list_file_names, sync_directory};
 use vecgraft_log::{Log, is_segment_file_name};
 use vecgraft_vectors::{MIN_DISK_VECTOR_BYTES, StorageConfig, WriteBarrier};
 
+/// Starts the name of an unfinished backup. No backup's name starts with a dot.
+pub(crate) const STAGING_PREFIX: &str = ".partial";
 pub const LOG_DIRECTORY: &str = "log";
 pub const BACKUP_DIRECTORY: &str = "backups";
 pub const ABANDONED_DIRECTORY: &str = "abandoned";
@@ -172,4 +174,11 @@ pub(crate) fn remove_directory_if_present(directory: &Path) -> io::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         outcome => outcome,
     }
+}
+
+/// Removes the backups in `directory` whose writer has ended without finishing them.
+pub(crate) fn remove_unfinished_backups(directory: &Path) -> io::Result<()> {
+    TemporaryDirectory::remove_abandoned(directory, STAGING_PREFIX);
+    // Earlier releases staged every backup under this name, without a lock.
+    remove_directory_if_present(&directory.join(STAGING_PREFIX))
 }

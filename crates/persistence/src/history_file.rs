@@ -11,6 +11,7 @@ use fs_err::OpenOptions;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use vecgraft_disk::sync_directory;
+use vecgraft_log::{append_checksum, strip_checksum};
 use vecgraft_model::{Cursor, Lineage};
 
 const PREFIX: &[u8; 12] = b"VGHISTRY\x01\0\0\0";
@@ -31,15 +32,12 @@ impl HistoryFile {
     /// Returns `None` if the file is absent or damaged.
     pub fn read_history(&self) -> Option<History> {
         let bytes = fs_err::read(self.data_directory.join(FILE_NAME)).ok()?;
-        let (content, _) = (bytes.split_last_chunk()).filter(|(content, checksum)| {
-            crc_fast::crc32_iscsi(content).to_le_bytes() == **checksum
-        })?;
-        postcard::from_bytes(content.strip_prefix(PREFIX)?).ok()
+        postcard::from_bytes(strip_checksum(&bytes)?.strip_prefix(PREFIX)?).ok()
     }
 
     pub fn write_history(&self, history: &History) -> io::Result<()> {
         let mut bytes = postcard::to_extend(history, PREFIX.to_vec()).map_err(io::Error::other)?;
-        bytes.extend(crc_fast::crc32_iscsi(&bytes).to_le_bytes());
+        append_checksum(&mut bytes);
         // Without truncation the file keeps its blocks, which a full disk could not provide again.
         let mut options = OpenOptions::new();
         let mut file = (options.write(true).create(true).truncate(false))

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::io::{self, BufWriter, Write};
 use std::path::Path;
 use vecgraft_disk::{is_id_name, sync_directory};
+use vecgraft_log::strip_checksum;
 use vecgraft_model::{Cursor, LogIndex, TableId};
 use vecgraft_store::{ChunkId, ExportSnapshot, Manifest, SnapshotError, Store, VectorTableHandle};
 
@@ -165,11 +166,8 @@ impl CheckpointManifest {
             path: path.clone(),
             reason,
         };
-        let (version, body) = (bytes.split_last_chunk())
-            .filter(|(content, checksum)| {
-                crc_fast::crc32_iscsi(content).to_le_bytes() == **checksum
-            })
-            .and_then(|(content, _)| content.strip_prefix(MAGIC)?.split_first_chunk())
+        let (version, body) = strip_checksum(&bytes)
+            .and_then(|content| content.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or_else(|| describe_damage("its magic number or checksum is wrong".to_owned()))?;
         let (version, expected_version) = (u32::from_le_bytes(*version), FORMAT_VERSION);
         if !(1..=expected_version).contains(&version) {

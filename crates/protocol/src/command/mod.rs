@@ -23,17 +23,7 @@ use vecgraft_model::{CommandError, DataCommand, Position, ReadCommand, SearchReq
 
 pub use node::{ConfigChange, NodeCommand, SentinelQuery, SlowLogCommand};
 pub use session::{Credentials, SessionCommand};
-pub use table::Role;
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Command {
-    Data(DataCommand),
-    Multi,
-    Exec,
-    Discard,
-    Session(SessionCommand),
-    Node(NodeCommand),
-}
+pub use table::{Command, Role};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Request {

@@ -3,12 +3,22 @@
 use super::arguments::{Arguments, create_unsupported_error, create_value_error};
 use super::unsupported::create_unknown_command_error;
 use super::{
-    Command, NodeCommand, SentinelQuery, SessionCommand, SlowLogCommand, aggregate, data, hybrid,
-    node, session,
+    NodeCommand, SentinelQuery, SessionCommand, SlowLogCommand, aggregate, data, hybrid, node,
+    session,
 };
 use hashbrown::HashMap;
 use std::sync::LazyLock;
-use vecgraft_model::{CommandError, ExpiryTime, ReadCommand, WriteCommand};
+use vecgraft_model::{CommandError, DataCommand, ExpiryTime, ReadCommand, WriteCommand};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Command {
+    Data(DataCommand),
+    Multi,
+    Exec,
+    Discard,
+    Session(SessionCommand),
+    Node(NodeCommand),
+}
 
 /// The least authority that a command needs. Each role includes those before it.
 #[derive(Clone, Copy, Debug, Default, Eq, Ord, PartialEq, PartialOrd)]

@@ -15,6 +15,8 @@ use winnow::error::ParserError;
 use winnow::stream::{Stateful, Stream};
 use winnow::token::{literal, one_of, take_while};
 
+/// Bytes of the query that an error message quotes.
+pub(super) const ERROR_EXCERPT_BYTES: usize = 24;
 /// Attributes, options and the fields of a scope count as terms too.
 const MAX_TERM_COUNT: usize = 65_536;
 /// Each term with `*` is compared with the vocabulary of its fields.
@@ -387,7 +389,7 @@ pub(super) fn convert_number<T: FromStr>(
         .ok()
         .and_then(|text| text.parse().ok());
     number.filter(is_valid).ok_or_else(|| {
-        let excerpt = value[..value.len().min(super::ERROR_EXCERPT_BYTES)].escape_ascii();
+        let excerpt = value[..value.len().min(ERROR_EXCERPT_BYTES)].escape_ascii();
         create_error(start, format!("expected {description}, got '{excerpt}'"))
     })
 }

@@ -27,11 +27,10 @@ pub(crate) use field_terms::create_geo_filter;
 pub(crate) use options::{Dialect, QueryOptions};
 
 use bytes::Bytes;
-use lexer::{Context, Input, ParseResult, accept_symbol, fail_expecting, skip_space};
+use lexer::{
+    Context, ERROR_EXCERPT_BYTES, Input, ParseResult, accept_symbol, fail_expecting, skip_space,
+};
 use vecgraft_model::{CommandError, Filter, KnnClause};
-
-/// Bytes of the query that an error message quotes.
-const ERROR_EXCERPT_BYTES: usize = 24;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct ParsedQuery {

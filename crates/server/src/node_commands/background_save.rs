@@ -1,6 +1,6 @@
 //! `BGSAVE`: a checkpoint for which the client does not wait.
 
-use super::info::InfoText;
+use super::info_text::InfoText;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::Poll;

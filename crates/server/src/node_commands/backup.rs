@@ -1,6 +1,6 @@
 //! `BACKUP.START`, `BACKUP.CANCEL` and `INFO backup`.
 
-use super::info::InfoText;
+use super::info_text::InfoText;
 use crate::server::Server;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;

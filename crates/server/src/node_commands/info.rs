@@ -1,13 +1,13 @@
 //! Formats the reply to `INFO`.
 
 use super::REDIS_VERSION;
+use super::info_text::InfoText;
 use crate::clients::Client;
 use crate::machine;
 use crate::metrics::CommandKind;
 use crate::sentinel::record_role_reply;
 use crate::server::Server;
 use bytes::Bytes;
-use std::fmt::Display;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_cluster::Node;
@@ -28,15 +28,6 @@ const SECTIONS: [(&str, WriteSection); 10] = [
     ("Cluster", write_cluster_section),
     ("Keyspace", write_keyspace_section),
 ];
-
-pub struct InfoText(String);
-
-impl InfoText {
-    pub fn write_field(&mut self, name: &str, value: impl Display) {
-        let value = value.to_string().replace(char::is_control, " ");
-        self.0 += &format!("{name}:{value}\r\n");
-    }
-}
 
 pub(super) fn format_info(
     server: &Server,

@@ -3,6 +3,7 @@
 mod background_save;
 mod backup;
 pub mod info;
+pub mod info_text;
 pub mod process;
 
 use crate::clients::Client;

@@ -5,9 +5,10 @@ use super::state::Router;
 use crate::http::{MetricSet, StatusPages};
 use crate::machine;
 use crate::node_commands::info::{
-    InfoText, WriteSection, format_sections, is_section_requested, write_clients_section,
+    WriteSection, format_sections, is_section_requested, write_clients_section,
     write_cluster_section, write_modules_section, write_process_statistics, write_server_section,
 };
+use crate::node_commands::info_text::InfoText;
 use crate::server::Server;
 use bytes::Bytes;
 use std::time::Duration;
