@@ -162,6 +162,8 @@ released or checked; the commit after it restores 5ac28ac.
 - [Large requests and replies got a full node of 1 GiB killed](large-replies-kill-full-node.md)
 - [A write and a request took the same free memory](writes-ignore-reserved-memory.md)
 - [A refused write was applied, and a router applied it twice](refusal-behind-unchanged-batch.md)
+- [A router refused every node after a short loss of the quorum](router-keeps-ended-leadership.md)
+- [Calibration overrated filtered searches](filtered-limits-measured-singly.md)
 - [Reads during a large delete got a full node killed](reads-during-delete-kill-node.md)
 - [Reads stalled a sliced record for minutes](reads-stall-sliced-record.md)
 - [The eviction of a client that had not written hid its reason, or freed nothing](eviction-without-writes.md)

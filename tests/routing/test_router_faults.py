@@ -284,3 +284,24 @@ def test_apply_writes_that_were_read_before_a_failover_and_start_long_after_it(
         client.read_reply()
         primary.execute("FAILOVER")
         assert [client.read_reply() for _ in range(101)][1::2] == list(range(1, 51))
+
+
+def test_serve_after_the_primary_has_restarted_its_leadership(cluster: Cluster) -> None:
+    """A refused batch ends a leadership, and the next one of the same node takes a queued write."""
+    primary, *followers = cluster.start_voters()
+    router = start_router(cluster, primary, *followers)
+    with RawClient(primary.port) as deleter, RawClient(router.port) as incrementer:
+        wait_until(lambda: incrementer.execute("HSET", "other", "f", 1) in (0, 1), "a routed write")
+        for follower in followers:
+            follower.pause()
+        deleter.send_bytes(encode_request("DEL", "missing"))
+        # The fault needs two batches. If the writes share one, the assertions hold too.
+        time.sleep(0.02)
+        incrementer.send_bytes(encode_request("HINCRBY", "key", "count", 1))
+        assert isinstance(deleter.read_reply(), ErrorReply)
+        for follower in followers:
+            follower.resume()
+        reply = incrementer.read_reply()
+        wait_until(lambda: incrementer.execute("HSET", "other", "f", 2) in (0, 1), "a routed write")
+        count = incrementer.execute("HGET", "key", "count")
+        assert count == b"1" or (count is None and isinstance(reply, ErrorReply))

@@ -39,15 +39,27 @@ impl Measurement {
         }
     }
 
+    /// Charges `miss_count` at `levels` to the beam, unless one limit alone accounts for it. While any
+    /// limit is high, a filtered search can use a scan that misses nothing.
+    pub fn record_joint_misses(&mut self, levels: EffortLevels, miss_count: u8) {
+        if miss_count > self.get_miss_count(levels) {
+            self.miss_counts[0][usize::from(levels.beam)] = miss_count;
+        }
+    }
+
+    fn get_miss_count(&self, levels: EffortLevels) -> u8 {
+        (self.miss_counts.iter().zip(levels.to_array()))
+            .map(|(counts, level)| counts[usize::from(level.min(EXACT_LEVEL))])
+            .fold(0, u8::max)
+    }
+
     /// Every limit ends the same sequence of expansions, so the one that ends it first decides.
     pub fn get_miss_rate(&self, levels: EffortLevels) -> f64 {
         let levels = levels.raise_to(self.local_levels);
         if levels.beam >= EXACT_LEVEL {
             return self.fine_miss_rate.into();
         }
-        let miss_counts = (self.miss_counts.iter().zip(levels.to_array()))
-            .map(|(counts, level)| counts[usize::from(level.min(EXACT_LEVEL))]);
-        f64::from(miss_counts.fold(0, u8::max)) / f64::from(self.neighbor_count)
+        f64::from(self.get_miss_count(levels)) / f64::from(self.neighbor_count)
             + f64::from(self.fine_miss_rate)
     }
 }
@@ -129,4 +141,23 @@ pub(crate) fn adjust_levels(
         };
     }
     EffortLevels::from_array(levels)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn raise_the_beam_for_misses_that_no_single_limit_causes() {
+        let levels = EffortLevels::from_level(6);
+        let select_levels = |budget_miss_count| {
+            let mut measurement = Measurement::without_misses(10, 0.0);
+            measurement.miss_counts[1][6] = budget_miss_count;
+            measurement.record_joint_misses(levels, 2);
+            assert_eq!(measurement.get_miss_rate(levels), 0.2);
+            let is_sufficient = |levels, _| measurement.get_miss_rate(levels) == 0.0;
+            adjust_levels(levels, levels, is_sufficient).to_array()
+        };
+        assert_eq!([select_levels(0), select_levels(2)], [[7, 7, 7], [6, 7, 6]]);
+    }
 }

@@ -183,7 +183,9 @@ impl Prober<'_> {
         let negligible_count = (NEGLIGIBLE_MISS_SHARE * allowed_count) as u8;
         let mut high_levels = EffortLevels::from_level(first_level);
         let mut least_count = count_misses(high_levels)?;
+        let mut uniform_counts = Vec::new();
         while least_count > negligible_count && high_levels != WIDEST_LEVELS {
+            uniform_counts.push((high_levels, least_count));
             high_levels = match high_levels.beam + 1 {
                 EXACT_LEVEL => WIDEST_LEVELS,
                 level => EffortLevels::from_level(level),
@@ -204,6 +206,9 @@ impl Prober<'_> {
                     _ => break,
                 }
             }
+        }
+        for (levels, miss_count) in uniform_counts {
+            measurement.record_joint_misses(levels, miss_count);
         }
         Some(measurement)
     }

@@ -25,8 +25,11 @@ impl Node {
 
     /// Returns whether this node accepts writes in the leadership `nonce`.
     pub fn is_leading(&self, nonce: u64) -> bool {
-        self.is_accepting_writes()
-            && (self.context.local.get_lifecycle().progress.lineage).get_latest_nonce()
-                == Some(nonce)
+        self.is_accepting_writes() && self.is_latest_leadership(nonce)
+    }
+
+    /// Returns whether the last leadership that this node has applied is `nonce`.
+    pub fn is_latest_leadership(&self, nonce: u64) -> bool {
+        (self.context.local.get_lifecycle().progress.lineage).get_latest_nonce() == Some(nonce)
     }
 }

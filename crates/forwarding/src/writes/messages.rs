@@ -32,5 +32,9 @@ pub(super) enum WriteReply {
     /// The primary has followed this many decisions, and needs new ones for the other writes.
     EndOfRound { decided_count: usize },
     /// For the oldest decided writes that were not withdrawn. An empty list is a heartbeat.
-    Outcomes(Vec<RequestOutcome>),
+    Outcomes {
+        outcomes: Vec<RequestOutcome>,
+        /// Otherwise the positions may belong to a later leadership, which took over queued writes.
+        is_link_leadership: bool,
+    },
 }

@@ -159,7 +159,7 @@ impl<Client: WriteClient> WriteQueue<Client> {
     pub fn handle_reply(&mut self, reply: WriteReply) -> Result<(), LinkError> {
         match reply {
             WriteReply::EndOfRound { decided_count } => self.end_round(decided_count),
-            WriteReply::Outcomes(outcomes) => {
+            WriteReply::Outcomes { outcomes, .. } => {
                 (outcomes.into_iter()).try_for_each(|outcome| self.handle_outcome(outcome))
             }
         }

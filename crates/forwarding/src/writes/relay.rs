@@ -143,7 +143,10 @@ impl<Client: WriteClient> WriteRelay<Client> {
                     result => result,
                 }?;
                 reader.shrink_buffers();
-                if let WriteReply::Outcomes(outcomes) = &reply
+                if let WriteReply::Outcomes {
+                    outcomes,
+                    is_link_leadership: true,
+                } = &reply
                     && let Some(result) = outcomes.iter().flatten().next_back()
                 {
                     (self.cluster.lock_view())

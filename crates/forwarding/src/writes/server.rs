@@ -39,6 +39,8 @@ pub trait WriteHost {
     ) -> Result<Self::PendingWrite, Self::Write>;
     /// Is called between the submissions of a round and their replies.
     fn finish_submissions(&self);
+    /// Returns whether no leadership has begun in the node's history after that of the link.
+    fn is_latest_leadership(&self) -> bool;
 }
 
 #[derive(Default)]
@@ -113,7 +115,7 @@ impl WriteServer {
         };
         tokio::select! {
             result = receive_rounds => result,
-            result = send_replies(writer, round_receiver) => result,
+            result = send_replies(host, writer, round_receiver) => result,
         }
     }
 
@@ -131,12 +133,17 @@ impl WriteServer {
 }
 
 async fn send_replies<Host: WriteHost>(
+    host: &Host,
     mut writer: PeerWriter,
     mut round_receiver: mpsc::Receiver<SubmittedRound<Host>>,
 ) -> Result<Infallible, LinkError> {
     let (mut rounds, mut finished_writes) = (VecDeque::new(), Vec::new());
     let mut heartbeats = interval(HEARTBEAT_INTERVAL);
     heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let create_reply = |outcomes| WriteReply::Outcomes {
+        outcomes,
+        is_link_leadership: host.is_latest_leadership(),
+    };
     loop {
         let reply = tokio::select! {
             Some(round) = round_receiver.recv() => {
@@ -145,9 +152,9 @@ async fn send_replies<Host: WriteHost>(
                 WriteReply::EndOfRound { decided_count }
             }
             outcomes = poll_fn(|context| poll_outcomes(&mut rounds, &mut finished_writes, context)) => {
-                WriteReply::Outcomes(outcomes)
+                create_reply(outcomes)
             }
-            _ = heartbeats.tick() => WriteReply::Outcomes(Vec::new()),
+            _ = heartbeats.tick() => create_reply(Vec::new()),
         };
         writer
             .send_unless_idle(&Packed(&reply), CLOSE_TIMEOUT)

@@ -44,6 +44,10 @@ impl WriteHost for PrimaryModel {
     }
 
     fn finish_submissions(&self) {}
+
+    fn is_latest_leadership(&self) -> bool {
+        true
+    }
 }
 
 async fn start_primary() -> (Arc<PrimaryModel>, String) {

@@ -118,7 +118,10 @@ impl World {
         self.prepared.end_round(indexes, || now);
         (self.replies).extend([
             WriteReply::EndOfRound { decided_count },
-            WriteReply::Outcomes(outcomes),
+            WriteReply::Outcomes {
+                outcomes,
+                is_link_leadership: true,
+            },
         ]);
     }
 

@@ -117,6 +117,10 @@ impl WriteHost for LinkWriter<'_> {
     fn finish_submissions(&self) {
         self.server.mark_accept_queue();
     }
+
+    fn is_latest_leadership(&self) -> bool {
+        (self.server.node).is_latest_leadership(self.request.leadership_nonce)
+    }
 }
 
 impl Future for PendingLinkWrite {
