@@ -3,8 +3,8 @@
 use super::Promise;
 use super::answers::is_score_of_row;
 use super::deadlines::{CLOCK_SKEW_US, MAX_EXPIRY_DELAY_US};
-use super::documents::{Replay, Step};
 use super::register::{PendingValue, Register};
+use super::replay::{Replay, Step};
 use crate::dataset::truth::Version;
 use crate::history::{ABSENT, Change, Document, Effect, Event, EventKind};
 use crate::workload::schema::format_key;

@@ -16,6 +16,7 @@ mod probe_tests;
 mod probes;
 pub mod recall;
 mod register;
+mod replay;
 #[cfg(test)]
 mod test_scenario;
 #[cfg(test)]

@@ -3,12 +3,10 @@
 //! Invariant: a scenario starts only when every node is caught up and every voter votes. So a
 //! scenario that damages the disks of a minority of the voters stays within the fault model.
 
-use super::scenarios::Scenario;
 use crate::client::Cluster;
 use crate::history::{Event, EventKind, Fault, get_time_us};
 use crate::process::{LocalCluster, NodeConfig, Signal};
 use anyhow::{Context, Result, ensure};
-use clap::ValueEnum;
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
@@ -77,11 +75,6 @@ impl Injector {
         self.list_nodes()
             .filter(|node| !nodes.contains(node))
             .collect()
-    }
-
-    pub fn run_scenario(&mut self, scenario: Scenario) -> Result<()> {
-        let value = (scenario.to_possible_value()).context("scenario must have a name")?;
-        self.run_fault(value.get_name(), |injector| scenario.inject_fault(injector))
     }
 
     /// Calls `inject_fault` on a recovered cluster, restores the cluster and records the fault.

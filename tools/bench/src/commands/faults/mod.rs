@@ -48,7 +48,7 @@ pub fn run_faults(options: FaultOptions) -> Result<()> {
             let run_scenarios = |injector: &mut Injector| {
                 scenarios
                     .iter()
-                    .try_for_each(|&scenario| injector.run_scenario(scenario))
+                    .try_for_each(|&scenario| scenario.run_scenario(injector))
             };
             campaign.check_history(run_scenarios)?;
         }

@@ -2,7 +2,8 @@
 
 use super::injector::Injector;
 use super::sequences::*;
-use anyhow::Result;
+use anyhow::{Context, Result};
+use clap::ValueEnum;
 use rand::RngExt;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -68,6 +69,11 @@ pub enum Scenario {
 }
 
 impl Scenario {
+    pub fn run_scenario(self, injector: &mut Injector) -> Result<()> {
+        let value = (self.to_possible_value()).context("scenario must have a name")?;
+        injector.run_fault(value.get_name(), |injector| self.inject_fault(injector))
+    }
+
     pub fn needs_router(self) -> bool {
         matches!(self, Self::CutRouter | Self::KillRouter | Self::PauseRouter)
     }
@@ -86,7 +92,7 @@ impl Scenario {
         )
     }
 
-    pub fn inject_fault(self, injector: &mut Injector) -> Result<()> {
+    fn inject_fault(self, injector: &mut Injector) -> Result<()> {
         let roles = draw_roles(injector);
         let Roles {
             primary,

@@ -62,9 +62,9 @@ fn inject_faults(injector: &mut Injector, options: &SoakOptions) -> Result<()> {
         // A long-running primary hands over, so that its successor is killed instead.
         let primary = injector.local.cluster.get_primary();
         if scenario == Scenario::KillPrimary && injector.long_running_nodes.contains(&primary) {
-            injector.run_scenario(Scenario::PlannedFailover)?;
+            Scenario::PlannedFailover.run_scenario(injector)?;
         }
-        injector.run_scenario(scenario)?;
+        scenario.run_scenario(injector)?;
     }
     Ok(())
 }
