@@ -28,6 +28,11 @@ importer on Arrow and the `redis` crate, with 89 further dependencies and a seco
 | Vectors are packed as arrays, not byte by byte. CPU time for a Parquet row of 768 dimensions: | 44 µs | 31 µs |
 | That, and floats are parsed in place, not after a split at commas. For a JSON row: | 140 µs | 103 µs |
 
+**Against the loader.** Five alternating rounds gave 0.90 of the loader's rate for Parquet and 0.91 for JSON Lines, with single rounds from 0.83 to
+1.37. To tell a cost of the single connection from that noise, three more rounds of 40,000 rows also took the server's CPU time. The loader needed
+18.4, 15.1 and 17.9 s (52, 43 and 46 CPU seconds), the loader on one connection 20.7, 16.3 and 15.8 s (49, 39, 42), and the Parquet import 16.4, 12.8
+and 15.5 s (43, 36, 39). So the server is the limit in each case, and the import kept its one connection.
+
 **Floats in JSON.** An import parses to 64 bits, since the index may be `FLOAT64`. An exhaustive run over all finite 32-bit floats found one
 magnitude, 7.038531e-26, whose shortest text changes when it is rounded twice. The export writes that one with 17 digits.
 

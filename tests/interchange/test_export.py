@@ -87,6 +87,22 @@ def test_write_files_that_other_readers_parse(cluster, primary, tmp_path):
     assert "Imported 0" in run_command(f"import empty.parquet --address {router.address}", tmp_path)
 
 
+def test_need_only_the_documented_roles(cluster, password_file, tmp_path):
+    (tmp_path / "users").write_text("reader read-only first\nwriter read-write second\n")
+    primary = cluster.start_primary(password_file=password_file, users_file=tmp_path / "users")
+    primary.execute(*CREATE_INDEX.split())
+    write_documents(primary.connect(), create_products(10))
+    for user, password in [("reader", "first"), ("writer", "second")]:
+        (tmp_path / user).write_text(password)
+    reader, writer = (
+        f"--address {primary.address} --user {user} --password-file {user}"
+        for user in ["reader", "writer"]
+    )
+    run_command(f"export a.parquet {reader}", tmp_path)
+    assert "NOPERM" in run_command(f"import a.parquet {reader}", tmp_path, 1)
+    assert "Imported 10 rows" in run_command(f"import a.parquet --index i {writer}", tmp_path)
+
+
 def test_export_a_page_that_exceeds_one_reply(cluster, tmp_path):
     primary = cluster.start_primary(max_client_memory="16mb")
     for index in range(20):
