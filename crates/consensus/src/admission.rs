@@ -3,11 +3,12 @@
 //! Invariants: a session joins only if its committed entries are a prefix of the leader's log. A
 //! voter is told to give up its log or its vote only after a quorum has committed a new entry.
 
+use crate::addresses::Addresses;
 use crate::context::Context;
 use crate::entry::{LogId, Membership, Payload, SessionId};
 use crate::error::OperatorError;
 use crate::log_relation::{LogRelation, compare_log};
-use crate::membership::{Addresses, begin_change, finish_change, is_joint, list_addresses};
+use crate::membership::{begin_change, finish_change, is_joint, list_addresses};
 use crate::message::JoinResponse;
 use crate::peer_state::PeerState;
 use crate::session::Session;
@@ -71,6 +72,11 @@ pub async fn admit_voter(
         _ if peer.is_following => return Ok(JoinResponse::Follow),
         _ if peer.needs_following || is_disconnected => JoinResponse::Follow,
         Some(peer_session) if peer_session.generation == session.generation => {
+            assert!(
+                relation != LogRelation::Diverged,
+                "{} must not join with committed entries that the leader lacks",
+                peer.address
+            );
             let _guard = session.membership_lock.lock().await;
             // A removal may have held the lock.
             if !is_expected() {
@@ -114,6 +120,10 @@ pub async fn change_membership(
 /// Ends a change that an earlier leader or a cancelled call began. The caller holds
 /// `membership_lock`.
 pub async fn finish_membership_change(session: &Session) -> Result<(), OperatorError> {
+    assert!(
+        session.membership_lock.try_lock().is_err(),
+        "the caller must hold membership_lock"
+    );
     let current = session.get_membership();
     if is_joint(current.membership()) {
         commit_membership(

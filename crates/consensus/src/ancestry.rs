@@ -3,7 +3,7 @@
 //! Invariants: a history supersedes only its ancestors, and its id exceeds all of theirs. Two
 //! histories of which neither descends from the other are *siblings*, whatever their ids.
 
-use crate::membership::Addresses;
+use crate::addresses::Addresses;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};

@@ -3,9 +3,9 @@
 //! Invariant: a leader never stops probing the former voters, because an old disk can return to
 //! such an address at any time.
 
+use crate::addresses::Addresses;
 use crate::context::{Command, Context, PROBE_TIMEOUT};
 use crate::fork::record_siblings;
-use crate::membership::Addresses;
 use crate::message::{Request, Response};
 use crate::peer_state::PeerState;
 use crate::session::Session;

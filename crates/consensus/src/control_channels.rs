@@ -3,7 +3,7 @@
 //! A new connection takes up to five round trips. On a slow link that would be most of an election,
 //! and most of the time for which a leader may go without an answer.
 
-use crate::membership::Addresses;
+use crate::addresses::Addresses;
 use crate::message::Request;
 use crate::network::{Channel, Network};
 use crate::raft_clock::scale_call_timeout;

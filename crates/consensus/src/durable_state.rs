@@ -7,11 +7,12 @@
 //! file = format_version: u8 | DurableState (postcard) | crc32c(all before): u32le
 //! ```
 
+use crate::addresses::Addresses;
 use crate::ancestry::{HistoryId, HistorySet};
 use crate::cluster_clock::ClusterClock;
 use crate::entry::Header;
 use crate::known_commit::KnownCommit;
-use crate::membership::{Addresses, list_addresses};
+use crate::membership::list_addresses;
 use crate::released_state::ReleasedState;
 use crc_fast::crc32_iscsi;
 use serde::{Deserialize, Serialize};

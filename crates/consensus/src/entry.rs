@@ -103,6 +103,11 @@ impl Header {
     pub fn encode(&self) -> Bytes {
         let leader = self.log_id.leader_id;
         let changed_at = self.membership.log_id().unwrap_or(self.log_id);
+        debug_assert!(
+            changed_at.index <= self.log_id.index,
+            "the header of {} must not hold the later membership of {changed_at}",
+            self.log_id
+        );
         let nodes = self.membership.nodes();
         let encoded = EncodedHeader {
             leader: (leader.term, leader.node_id),

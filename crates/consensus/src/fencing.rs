@@ -103,6 +103,10 @@ impl Supervisor {
             state.witnessed_cluster_id = None;
         });
         update.await?;
+        assert!(
+            self.context.get_session().is_none(),
+            "a fenced node must have no session"
+        );
         self.context.volatile.lock().voters = &claimant.voters - &own.voters;
         Ok(())
     }

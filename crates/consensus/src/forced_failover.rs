@@ -235,6 +235,13 @@ impl Supervisor {
             cluster_id: new_cluster_id.unwrap_or(cluster_id),
             id: ancestry.ancestor_ids.create_descendant_id(generate_id()),
         };
+        let ancestor_ids = &ancestry.ancestor_ids;
+        assert!(
+            history.id > own.get_history_id() && ancestor_ids.contains_id(own.get_history_id()),
+            "history {} must supersede history {}: ancestor_ids is {ancestor_ids:?}",
+            history.id,
+            own.get_history_id()
+        );
         let terms = peers.iter().map(|peer| peer.state.max_term);
         let term = get_next_generation_term(terms.fold(own.max_term, u64::max));
         let host = &self.context.host;
@@ -243,6 +250,10 @@ impl Supervisor {
         let unix_ms = self.context.get_cluster_unix_ms();
         let skipped_positions =
             compute_skipped_positions(own_position, position, unix_ms, generate_id());
+        assert!(
+            skipped_positions.end > position,
+            "the new history must start after position {position}: it skips {skipped_positions:?}"
+        );
         self.context.volatile.lock().forced_position = skipped_positions.end;
         ancestry.record_skipped_positions(skipped_positions);
         let update = self.context.update_durable_state(|state| {

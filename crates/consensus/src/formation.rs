@@ -169,6 +169,11 @@ impl Supervisor {
             nodes.insert(session_id.unwrap_or_else(generate_id), peer.address.clone());
         }
         let log_id = create_log_id(term, own_id, own.last_index + 1);
+        debug_assert!(
+            Some(log_id) > own.last_log_id,
+            "the new group's {log_id} must outrank last_log_id {:?}",
+            own.last_log_id
+        );
         let membership = StoredMembership::new(Some(log_id), create_membership(nodes, voter_ids));
         let mut ancestry = own.ancestry;
         if continued_id.is_none() {
@@ -188,6 +193,12 @@ impl Supervisor {
 
     /// Step 3.
     pub async fn start_group(&mut self, header: Header) -> io::Result<()> {
+        self.context.assert_log_released();
+        assert_eq!(
+            *header.membership.log_id(),
+            Some(header.log_id),
+            "the first entry of a group must be its membership"
+        );
         // A failed attempt must not raise the rank of this log.
         self.context.log.load_headers().await?;
         let entry = LogEntry {

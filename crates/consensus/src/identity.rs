@@ -4,12 +4,13 @@
 //! lone primary may become a read replica, and a read replica one of several voters. At another
 //! address a directory may be a clone, so it starts as a read replica.
 
+use crate::addresses::Addresses;
 use crate::cached_log::CachedLog;
 use crate::durable_state::{DurableState, FormerRole, locate_entry};
 use crate::entry::Header;
 use crate::error::StartError;
 use crate::known_commit::KnownCommit;
-use crate::membership::{Addresses, list_addresses};
+use crate::membership::list_addresses;
 use crate::status::ConsensusConfig;
 use crate::storage::{STATE_FILE_NAME, read_state_file, write_state_file};
 use std::io;

@@ -1,7 +1,8 @@
 //! Evidence that a cluster exists, which outlasts a node's log.
 
+use crate::addresses::Addresses;
 use crate::entry::{Header, History, LogId, SessionId, create_log_id};
-use crate::membership::{Addresses, finish_change, list_addresses};
+use crate::membership::{finish_change, list_addresses};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use vecgraft_model::LogIndex;

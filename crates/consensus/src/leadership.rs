@@ -60,6 +60,10 @@ async fn begin_leadership(context: &Context, session: &Session) -> Result<(), Pr
     }
     let _guard = session.proposal_lock.write().await;
     let (leader_id, first_index) = session.commit_barrier().await?;
+    debug_assert!(
+        context.log.get_bounds().commit_index >= first_index || context.log.get_failure().is_some(),
+        "a leadership must begin after the commit of first_index {first_index}"
+    );
     let header = context.log.read_header(first_index).await;
     let history = header.map_err(|_| ProposeError::NotLeader)?.history;
     // If this write fails, `monitor_commits` repeats it, and a full disk must not prevent reads.

@@ -5,11 +5,11 @@
 //! formation in which fewer than a majority can continue the log: the others are Raft learners
 //! until enough have caught up, and no write is acknowledged meanwhile.
 
+use crate::addresses::Addresses;
 use crate::entry::{Membership, SessionId};
 use std::collections::{BTreeMap, BTreeSet};
 use vecgraft_model::NodeAddress;
 
-pub type Addresses = BTreeSet<NodeAddress>;
 type AddressesById = BTreeMap<SessionId, NodeAddress>;
 
 pub fn list_addresses(membership: &Membership) -> Addresses {

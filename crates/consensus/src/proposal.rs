@@ -214,6 +214,10 @@ async fn commit_record(
         return Err(ProposeError::Unknown);
     };
     let index = response.log_id.index;
+    assert_eq!(
+        response.log_id.leader_id, leader_id,
+        "entry {index} must belong to the leadership that has planned its record"
+    );
     let committed_at = Instant::now();
     context
         .log

@@ -1,8 +1,8 @@
 //! The layout of the state files of versions 1 and 2, which 0.3.0 and earlier releases wrote.
 
+use crate::addresses::Addresses;
 use crate::cluster_clock::ClusterClock;
 use crate::known_commit::KnownCommit;
-use crate::membership::Addresses;
 use serde::Deserialize;
 use std::io;
 use std::time::SystemTime;

@@ -9,12 +9,11 @@
 //! It is therefore sent once, returned once, and lost with the session that holds it.
 
 use crate::context::{Context, PROBE_TIMEOUT};
-use crate::entry::{LeaderId, LogId, SessionId, get_generation};
-use crate::message::{Request, Response};
+use crate::entry::get_generation;
+use crate::message::{Request, Response, StoppedSession};
 use crate::peer_state::PeerState;
 use crate::raft_clock::scale_call_timeout;
 use crate::supervisor::Supervisor;
-use minicbor::{Decode, Encode};
 use std::io;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -22,19 +21,6 @@ use vecgraft_model::NodeAddress;
 
 /// The request cannot be repeated, so it outlasts a pause of the other node.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// All that Raft needs to know of a session that has stopped.
-#[derive(Clone, Copy, Debug, Eq, PartialEq, Encode, Decode)]
-pub struct StoppedSession {
-    #[n(0)]
-    pub id: SessionId,
-    #[n(1)]
-    pub generation: u32,
-    #[cbor(n(2), with = "crate::raft_encoding")]
-    pub vote: LeaderId,
-    #[cbor(n(3), with = "crate::raft_encoding")]
-    pub last_log_id: LogId,
-}
 
 /// Keeps the session of the voter at `address` until this node's own session ends.
 pub fn store_session(context: &Context, address: NodeAddress, stopped: StoppedSession) {
@@ -50,6 +36,10 @@ pub fn store_session(context: &Context, address: NodeAddress, stopped: StoppedSe
 pub fn take_session(context: &Context, peer: &PeerState) -> Option<StoppedSession> {
     let session = context.get_session()?;
     let stopped = session.stopped_sessions.lock().remove(&peer.address)?;
+    debug_assert_ne!(
+        stopped.id, session.id,
+        "a running session's id must not be stored"
+    );
     let is_resumable = peer.last_log_id == Some(stopped.last_log_id)
         // A promise to a later formation ends every id of this generation.
         && get_generation(peer.max_term) <= stopped.generation

@@ -3,9 +3,9 @@
 //! The pings have connections of their own: no answer waits behind an fsync there, and no timeout
 //! that is still too short closes them.
 
+use crate::addresses::Addresses;
 use crate::context::Context;
 use crate::control_channels::{ControlChannels, PING_INTERVAL};
-use crate::membership::Addresses;
 use crate::message::Request;
 use crate::network::Channel;
 use crate::raft_clock::{UNSCALED_ROUND_TRIP, set_round_trips};

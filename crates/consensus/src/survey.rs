@@ -3,8 +3,8 @@
 //! Invariant: a node that has answered the survey and can be forced is never taken to lack later
 //! writes without saying so.
 
+use crate::addresses::Addresses;
 use crate::context::{Context, PROBE_TIMEOUT};
-use crate::membership::Addresses;
 use crate::message::{Inspection, Request, Response};
 use crate::network::{CallResult, describe_failure};
 use crate::peer_state::PeerState;

@@ -1,11 +1,11 @@
 //! `VOTER ADD` and `VOTER REMOVE`.
 
+use crate::addresses::Addresses;
 use crate::admission::{change_membership, finish_membership_change, is_configured};
 use crate::announcement::announce_leader;
 use crate::context::{Context, PROBE_TIMEOUT};
 use crate::error::OperatorError;
 use crate::handover::transfer_leadership;
-use crate::membership::Addresses;
 use crate::message::{Request, Response};
 use crate::network::describe_failure;
 use crate::raft_clock::{UNSCALED_ROUND_TRIP, scale_timeout, set_round_trips};

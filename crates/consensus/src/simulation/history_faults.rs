@@ -3,7 +3,7 @@
 use super::host::Process;
 use super::scheduler::{draw_bool, draw_duration, draw_number};
 use super::world::{World, parse_address};
-use crate::membership::Addresses;
+use crate::addresses::Addresses;
 use crate::{ForceMode, ForcedHistory, OperatorError};
 use futures_util::FutureExt;
 use std::sync::Arc;
