@@ -15,6 +15,8 @@ mod recent_versions;
 mod server;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod wire_tests;
 
 pub use answer::answer_request;
 pub use client::{EXCLUDED_RANK, Holder, HolderClient};

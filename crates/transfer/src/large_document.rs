@@ -18,11 +18,11 @@ use vecgraft_transport::{PeerConnection, TransportError};
 
 /// Follows the bytes of a large document.
 #[derive(Encode, Decode)]
-struct Trailer {
+pub struct Trailer {
     #[n(0)]
-    upper_bound: LogIndex,
+    pub upper_bound: LogIndex,
     #[n(1)]
-    has_changed: bool,
+    pub has_changed: bool,
 }
 
 /// `read_slice(offset, buffer)` copies up to `MAX_PART_BYTES` of the document's current entry, and

@@ -296,3 +296,6 @@ async fn limit_duration<Value, Error: Into<TransferError>>(
         }
     }
 }
+
+#[cfg(test)]
+mod wire_tests;

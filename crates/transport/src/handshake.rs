@@ -463,6 +463,26 @@ mod tests {
         assert_eq!(acceptor.unwrap().receive::<u64>().await.unwrap(), 7);
     }
 
+    #[test]
+    fn keep_the_handshake_of_version_4() {
+        let (min, max) = (ClusterVersion(4), ClusterVersion(6));
+        for (service, number) in SERVICES.into_iter().zip(1..) {
+            let preamble = Preamble {
+                versions: VersionRange { min, max },
+                service,
+                uses_tls: true,
+            };
+            assert_eq!(preamble.encode_preamble(), [0, b'V', b'G', 6, number, 5]);
+        }
+        let hello = Hello {
+            cluster_name: Some("shop".into()),
+            advertised_address: Some("a:1".into()),
+        };
+        let mut encodings = crate::PinnedEncodings::default();
+        encodings.add_message("Hello", hello);
+        encodings.assert_unchanged("Hello 826473686f7063613a31\n");
+    }
+
     fn create_versioned_transport((min, max): (u8, u8)) -> Transport {
         let transport = Transport {
             versions: PeerVersions::new(ClusterVersion(max)),

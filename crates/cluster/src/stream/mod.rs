@@ -7,6 +7,8 @@ mod receiver;
 mod sender;
 mod slots;
 mod upstream;
+#[cfg(test)]
+mod wire_tests;
 
 pub(crate) use diagnostics::reset_stream;
 pub(crate) use follower::run_follower;

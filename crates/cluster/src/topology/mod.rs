@@ -14,6 +14,8 @@ mod tree;
 #[cfg(test)]
 mod tree_tests;
 mod upstream;
+#[cfg(test)]
+mod wire_tests;
 
 pub(crate) use client::run_client;
 pub(crate) use messages::{Assignment, NodeList, TreeSlot};

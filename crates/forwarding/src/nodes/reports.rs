@@ -171,3 +171,67 @@ pub(super) async fn watch_node(
         sleep(RECONNECT_DELAY).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::WriteLinkRequest;
+    use vecgraft_transport::PinnedEncodings;
+
+    #[test]
+    fn keep_the_messages_of_version_4() {
+        let mut encodings = PinnedEncodings::default();
+        let identity = NodeIdentity {
+            cluster_id: 1,
+            instance_id: 2,
+        };
+        let request = WriteLinkRequest {
+            router_id: 3,
+            epoch: 4,
+            leadership_nonce: 5,
+            max_reply_bytes: 6,
+        };
+        for kind in [
+            LinkKind::Reports,
+            LinkKind::Reads(identity),
+            LinkKind::Writes(identity, request),
+        ] {
+            encodings.add_message("LinkKind", kind);
+        }
+        let router = RouterStatus {
+            instance_id: 1,
+            address: "a:1".into(),
+            release: "0.4.0".into(),
+            is_ready: true,
+            serving_node_count: 2,
+            client_count: 3,
+            searches_per_second: 4,
+            load: 0.5,
+            age_ms: 5,
+        };
+        encodings.add_message(
+            "ReportRequest",
+            ReportRequest {
+                needs_nodes: true,
+                router: Some(router),
+            },
+        );
+        let reply = ReportReply {
+            report: NodeReport {
+                instance_id: 1,
+                status: NodeStatus::default(),
+                lineage: Arc::new(Lineage::for_new_cluster(2, Position(3))),
+                position: Position(4),
+                accepts_reads: true,
+                thread_count: 5,
+                utilization: 0.5,
+                queue_delay: Duration::from_millis(6),
+            },
+            repeats_lineage: false,
+            nodes: Vec::new(),
+            routers: vec![RouterStatus::default()],
+        };
+        encodings.add_message("ReportReply", reply);
+        encodings.assert_unchanged(include_str!("../../tests/wire-version-4/reports.txt"));
+    }
+}

@@ -10,6 +10,8 @@ mod retry;
 mod selection;
 mod server;
 mod silence;
+#[cfg(test)]
+mod wire_tests;
 
 pub use link::ReadLink;
 pub use messages::{BatchEnd, BatchReply, ForwardedRead, ReadBatch};

@@ -23,6 +23,8 @@ mod server;
 mod server_tests;
 #[cfg(test)]
 mod simulation;
+#[cfg(test)]
+mod wire_tests;
 
 pub use prepared::{SubmitAction, SubmitCondition};
 pub use queue::{RelayedWrite, WriteClient};
