@@ -23,6 +23,7 @@ product as it is.
 - [Ancestry in place of clocks, and a force that compares logs](forced-histories.md)
 - [Complete removals, and former voters that are never forgotten](voter-removal.md)
 - [Readiness without a primary](readiness-without-a-primary.md)
+- [Rolling upgrades: a version range, a cluster version and numbered fields](rolling-upgrades.md)
 
 ## Syncing a replica
 
