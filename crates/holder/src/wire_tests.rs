@@ -9,7 +9,7 @@ use vecgraft_transport::{DecodeMessage, Packed, PinnedEncodings};
 #[test]
 fn keep_the_messages_of_version_4() {
     let mut encodings = PinnedEncodings::default();
-    let Packed(fingerprint) = Packed::decode_message(&[6, 7, 8, 9]).unwrap();
+    let Packed(fingerprint) = Packed::decode_message(&Vec::from_iter(6..22)).unwrap();
     for (metric, element_type) in [
         (Metric::L2, ElementType::Float32),
         (Metric::InnerProduct, ElementType::Float16),
