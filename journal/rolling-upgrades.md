@@ -37,7 +37,7 @@ of the HMAC challenge.
 
 ## The encoding
 
-The sizes are estimates from the field names and types of one `NodeStatus`. A primary sends up to 15,000 of them a second.
+The sizes are estimates from the field names and typical values of one `NodeStatus`. A primary sends up to 15,000 of them a second.
 
 | Option | Bytes | Assessment |
 |---|---|---|
@@ -52,6 +52,13 @@ covers them. openraft's `serde` feature is off, so its types cannot reach the wi
 **What failed.** The enums were first `#[cbor(flat)]`, which saves a byte. The library's documentation says that a unit variant
 may gain optional fields, but the decoder of a flat enum does not skip them, and misreads the rest of the message. A test that
 decodes each of two generations of a type with the other found that.
+
+## A planned stop under load
+
+`bench upgrade` on saturated cores showed a primary that took the full 4 s between `SIGTERM` and its handover. It waits that long for the
+pipelines of its own clients, which would otherwise be resent, and it held back all other writes meanwhile, a router's too. So one slow
+client of the primary could stall every client of every router. A router resends only the writes that were refused, and needs no such
+wait. Its links now pause after the clients' pipelines have ended, for one commit.
 
 ## Testing without a next release
 

@@ -14,9 +14,9 @@ use crate::entry::Header;
 use crate::known_commit::KnownCommit;
 use crate::membership::list_addresses;
 use crate::released_state::ReleasedState;
-use crc_fast::crc32_iscsi;
 use serde::{Deserialize, Serialize};
 use std::io;
+use vecgraft_log::{append_checksum, strip_checksum};
 use vecgraft_model::{ClusterVersion, LogIndex, NodeAddress};
 
 /// The format version at cluster version 4. From 5 on, the two are equal.
@@ -102,15 +102,13 @@ impl DurableState {
             .concat(),
             _ => [vec![STATE_VERSION], body].concat(),
         };
-        bytes.extend(crc32_iscsi(&bytes).to_le_bytes());
+        append_checksum(&mut bytes);
         bytes
     }
 
     /// Returns `None` if `bytes` do not match their checksum.
     pub fn decode(bytes: &[u8]) -> io::Result<Option<Self>> {
-        let checked = (bytes.split_last_chunk())
-            .filter(|(content, checksum)| crc32_iscsi(content).to_le_bytes() == **checksum);
-        let Some((&[format_version, ref body @ ..], _)) = checked else {
+        let Some(&[format_version, ref body @ ..]) = strip_checksum(bytes) else {
             return Ok(None);
         };
         let cluster_version = ClusterVersion::from_format_version(format_version)

@@ -2,7 +2,8 @@
 //!
 //! Stock clients resend a whole pipeline after `READONLY`, so the writes that preceded the handover
 //! would apply twice. A connection therefore holds a permit from the first write of a burst of
-//! requests until the burst is answered.
+//! requests until the burst is answered. A router resends only refused writes, so its links pause last,
+//! and do not wait for the bursts of this node's own clients.
 
 use crate::server::Server;
 use std::sync::Arc;
@@ -14,16 +15,24 @@ use tokio::time::{Instant, sleep};
 /// Longest wait for the bursts in progress. The writes of other clients wait meanwhile, so with the
 /// handover it stays below the 5 s socket timeout of redis-py.
 const BURST_TIMEOUT: Duration = Duration::from_secs(4);
+/// The end of `BURST_TIMEOUT` that is reserved for the writes of routers to finish.
+const LINK_TIMEOUT: Duration = Duration::from_millis(500);
 const BURST_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct WriteGate {
+    clients: Arc<Gate>,
+    links: Arc<Gate>,
+}
+
+#[derive(Default)]
+struct Gate {
     permit_count: AtomicUsize,
     pause_count: AtomicUsize,
     resumed: Notify,
 }
 
-pub struct WritePermit(Arc<WriteGate>);
+pub struct WritePermit(Arc<Gate>);
 
 impl Drop for WritePermit {
     fn drop(&mut self) {
@@ -31,21 +40,30 @@ impl Drop for WritePermit {
     }
 }
 
-pub struct WritePause<'a>(&'a WriteGate);
+struct GatePause<'a>(&'a Gate);
 
-impl Drop for WritePause<'_> {
+impl Drop for GatePause<'_> {
     fn drop(&mut self) {
         self.0.pause_count.fetch_sub(1, SeqCst);
         self.0.resumed.notify_waiters();
     }
 }
 
-impl WriteGate {
-    pub fn is_paused(&self) -> bool {
+pub struct WritePause<'a> {
+    _pauses: [GatePause<'a>; 2],
+}
+
+impl Gate {
+    fn is_paused(&self) -> bool {
         self.pause_count.load(SeqCst) > 0
     }
 
-    pub async fn acquire_permit(self: Arc<Self>) -> WritePermit {
+    fn begin_pause(&self) -> GatePause<'_> {
+        self.pause_count.fetch_add(1, SeqCst);
+        GatePause(self)
+    }
+
+    async fn acquire_permit(self: &Arc<Self>) -> WritePermit {
         loop {
             let resumed = self.resumed.notified();
             // Counted first, so that a pause either is seen here or sees the permit.
@@ -58,21 +76,75 @@ impl WriteGate {
             resumed.await;
         }
     }
+
+    async fn wait_for_permits(&self, deadline: Instant) {
+        while self.permit_count.load(SeqCst) > 0 && Instant::now() < deadline {
+            sleep(BURST_POLL_INTERVAL).await;
+        }
+    }
+}
+
+impl WriteGate {
+    pub fn is_paused(&self) -> bool {
+        self.clients.is_paused()
+    }
+
+    /// For a burst of a client.
+    pub async fn acquire_permit(self: Arc<Self>) -> WritePermit {
+        self.clients.acquire_permit().await
+    }
+
+    /// For a round of a router.
+    pub async fn acquire_link_permit(&self) -> WritePermit {
+        self.links.acquire_permit().await
+    }
+
+    async fn pause_writes(&self, wake_clients: impl FnOnce()) -> WritePause<'_> {
+        let (client_pause, deadline) = (self.clients.begin_pause(), Instant::now() + BURST_TIMEOUT);
+        wake_clients();
+        self.clients.wait_for_permits(deadline - LINK_TIMEOUT).await;
+        let _pauses = [client_pause, self.links.begin_pause()];
+        self.links.wait_for_permits(deadline).await;
+        self.clients.wait_for_permits(deadline).await;
+        WritePause { _pauses }
+    }
 }
 
 impl<B> Server<B> {
     /// Holds back new bursts until the result is dropped, and waits for those in progress.
     pub async fn pause_writes(&self) -> WritePause<'_> {
-        let gate = &*self.write_gate;
-        gate.pause_count.fetch_add(1, SeqCst);
-        let pause = WritePause(gate);
-        for client in self.clients.list_clients() {
-            client.waker.wake();
-        }
-        let deadline = Instant::now() + BURST_TIMEOUT;
-        while gate.permit_count.load(SeqCst) > 0 && Instant::now() < deadline {
-            sleep(BURST_POLL_INTERVAL).await;
-        }
-        pause
+        let wake_clients = || {
+            for client in self.clients.list_clients() {
+                client.waker.wake();
+            }
+        };
+        self.write_gate.pause_writes(wake_clients).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::FutureExt;
+    use std::pin::pin;
+    use tokio::time::timeout;
+
+    #[tokio::test(start_paused = true)]
+    async fn admit_routers_until_the_bursts_of_clients_have_ended() {
+        let (gate, step) = (Arc::<WriteGate>::default(), Duration::from_secs(1));
+        let burst_permit = gate.clone().acquire_permit().await;
+        let mut pause = pin!(gate.pause_writes(|| ()));
+        assert!(timeout(step, &mut pause).await.is_err());
+        assert!(gate.clone().acquire_permit().now_or_never().is_none());
+        let round_permit = gate.acquire_link_permit().now_or_never().unwrap();
+
+        drop(burst_permit);
+        assert!(timeout(step, &mut pause).await.is_err());
+        assert!(gate.acquire_link_permit().now_or_never().is_none());
+
+        drop(round_permit);
+        drop(timeout(step, pause).await.unwrap());
+        assert!(gate.acquire_link_permit().now_or_never().is_some());
+        assert!(!gate.is_paused());
     }
 }

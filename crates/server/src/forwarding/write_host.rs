@@ -82,7 +82,7 @@ impl WriteHost for LinkWriter<'_> {
 
     async fn acquire_permit(&self) -> WritePermit {
         self.server.node.wait_for_write_capacity().await;
-        self.server.write_gate.clone().acquire_permit().await
+        self.server.write_gate.acquire_link_permit().await
     }
 
     fn submit_write(
