@@ -31,6 +31,12 @@ fn keep_the_messages_of_version_4() {
         replies: vec![Ok("reply".into())],
     };
     let outcomes = vec![Ok(result), Err(CommandError::WatchedKeyChanged)];
-    encodings.add_message("Outcomes", Packed(WriteReply::Outcomes(outcomes)));
+    encodings.add_message(
+        "Outcomes",
+        Packed(WriteReply::Outcomes {
+            outcomes,
+            is_link_leadership: true,
+        }),
+    );
     encodings.assert_unchanged(include_str!("../../tests/wire-version-4/writes.txt"));
 }
