@@ -3,10 +3,13 @@
 use crate::Cluster;
 use crate::node::{Fault, Node};
 use crate::source::{Source, create_options};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::JoinHandle;
-use vecgraft_store::{LoadedStore, Store};
+use vecgraft_model::{ReadCommand, WriteCommand};
+use vecgraft_store::{ExecuteReads, LoadedStore, Store};
+use vecgraft_transfer::TransferError;
 
 const KEY_COUNT: u32 = 8000;
 const DIMENSION: u32 = 256;
@@ -116,4 +119,37 @@ async fn fetch_a_first_stage_from_a_replica_without_vectors() {
     cluster.donors[0].plan_fault(Fault::ChunkRefusal, 0);
     let (_, copy) = load_first_stage(&cluster).await;
     assert_eq!(copy.get_cursor(), store.get_cursor());
+}
+
+fn write_payloads(source: &mut Source, keys: Range<u32>, byte: u8) {
+    let create_command = |key: u32| WriteCommand::HashSet {
+        key: key.to_string().into(),
+        fields: vec![("payload".into(), vec![byte; 16_000].into())],
+        replies_ok: false,
+    };
+    source.commit_batch(keys.map(create_command).collect(), &[]);
+}
+
+/// The only donor is behind, so its chunks lack the payloads whose writes the replica has deferred.
+#[tokio::test(flavor = "multi_thread")]
+async fn install_deferred_writes_without_blaming_the_donor() {
+    let mut source = Source::new(1, 4, 0);
+    (0..25).for_each(|index| write_payloads(&mut source, 100 * index..100 * (index + 1), 1));
+    // It frees their first slots.
+    write_payloads(&mut source, 0..100, 2);
+    let mut cluster = Cluster::start_with(source, 2).await;
+    let (replica, store) = load_first_stage(&cluster).await;
+    cluster.donors[0].plan_fault(Fault::Death, 0);
+    let old_byte_counts = store.count_vector_bytes();
+    write_payloads(&mut cluster.source, 0..50, 3);
+    cluster.source.update_replica(&store);
+    assert_eq!(store.count_vector_bytes(), old_byte_counts);
+    let report_error =
+        |error| assert!(!matches!(error, Some(TransferError::VectorMismatch { .. })));
+    (replica.transfer.fetch_vectors(store.clone(), report_error)).await;
+    let commands = [ReadCommand::HashGetAll { key: "0".into() }];
+    assert_eq!(
+        store.read(&commands).replies,
+        cluster.source.store.read(&commands).replies
+    );
 }
