@@ -100,6 +100,6 @@ The search effort also moves meanwhile, so a capacity that is measured before a 
 | Option | Why it was not built |
 |---|---|
 | No routed or forwarded search on a primary that takes writes | That primary is about a fifth of the capacity. It would fail that many more searches in order to take 20 ms off the write p99. |
-| Niceness for the event loops | It cannot be undone, and it would also put searches behind other processes on the machine. |
+| Niceness for the event loops | It cannot be undone, and writes pass through those loops. At +7, set from outside on a busy machine, the write p99 of `overload-router` was 306 ms against 55 and 76. The same for calibration and graph jobs gave 52 ms. |
 | Hedging the reads of a slow replica | After the loss of one of four replicas the others run at over 90%, so by calculation their queues give the slowest search too. |
 | No holder link to the primary in a large cluster | It removes two thirds of the primary's connections, and a third of the holders at the time when they are needed most. |
