@@ -3,7 +3,8 @@
 
 Each binary loads its own data once. The binaries then take turns, and each turn begins with a copy
 of that data. The primary gets half of the cores, a replica three eighths, and the clients the rest.
-With the defaults, two binaries take an estimated 10 to 15 minutes on 32 cores.
+With `--seconds 3` and without `spike`, a turn takes about 3 minutes on 32 cores. Commit 42c0387,
+the first version, supports the sections `search`, `write` and `sync`.
 """
 
 import argparse
@@ -57,7 +58,8 @@ def is_ready(port: int) -> bool:
     """Returns whether the node answers reads and has all vectors."""
     with contextlib.suppress(ConnectionError):
         is_serving = call_command(port, b"DBSIZE").startswith(b":")
-        return is_serving and fetch_info(port)["local_vector_percent"] == "100"
+        # Versions before 0.2.0 lack the field, and serve only with all vectors.
+        return is_serving and fetch_info(port).get("local_vector_percent", "100") == "100"
     return False
 
 
@@ -331,7 +333,7 @@ def parse_options() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
     )
     add_argument = parser.add_argument
-    add_argument("binaries", nargs="+", type=Path, help="server binaries, of 0.3.0 or later")
+    add_argument("binaries", nargs="+", type=Path, help="server binaries")
     bench = Path(__file__).parents[1] / "target/release/vecgraft"
     add_argument("--bench", type=Path, default=bench, help="binary that generates the load")
     add_argument("--sections", nargs="+", choices=SECTIONS, default=SECTIONS, help="measurements")

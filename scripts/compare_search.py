@@ -1,14 +1,14 @@
 #!/usr/bin/env python3
-"""Compares searches/s with SymphonyQG at equal recall@10, alternating on the same cores.
+"""Compares searches/s with SymphonyQG and hnswlib at equal recall@10, on the same cores in turn.
 
-    pip install numpy redis rabitqlib==0.9.0
+    pip install numpy redis rabitqlib==0.9.0 hnswlib==0.8.0
     scripts/compare_search.py WORK_DIRECTORY base.fbin query.fbin
 
 vecgraft is measured through the socket: at default settings, and at the
 cheapest `EF_RUNTIME` and `EPSILON` that reach `--recall` on the first half of the queries.
-All figures are from the second half. SymphonyQG runs in this process, on batches of queries and in
+All figures are from the second half. The peers run in this process, on batches of queries and in
 huge pages, at the lowest `ef` that reaches vecgraft's recall. The metric is L2. `WORK_DIRECTORY`
-keeps both indexes for later runs. Prints one JSON object for each measurement, then a summary.
+keeps all indexes for later runs. Prints one JSON object for each measurement, then a summary.
 """
 
 import argparse
@@ -20,12 +20,14 @@ import statistics
 import subprocess
 import sys
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+import hnswlib  # type: ignore[import-untyped, unused-ignore]
 import numpy as np
 import redis
 from rabitqlib import SymqgIndex  # type: ignore[import-not-found, unused-ignore]
@@ -87,26 +89,37 @@ class QuerySet:
         return float((self.compute_distances(rows) <= self.radii * (1 + TIE_TOLERANCE)).mean())
 
 
-class Peer:
+class Peer(ABC):
     def __init__(self, options: argparse.Namespace, query_set: QuerySet) -> None:
         self.thread_count, self.query_set = len(options.server_cores), query_set
-        path, base = options.work_directory / "symphonyqg.index", query_set.base
-        if path.exists():
-            self.index = SymqgIndex.load(path)
-        else:
-            bit_count = 32 if base.shape[1] <= MAX_FULL_PRECISION_DIMENSION else 8
-            self.index = SymqgIndex(base.shape[1], nbits=bit_count, max_degree=32, seed=1)
-            self.index.add(base, num_threads=self.thread_count)
-            self.index.save(path)
+        self.recalls_by_ef: dict[int, float] = {}
+        self.name = type(self).__name__
+        self.index = self.open_index(options.work_directory / f"{self.name.lower()}.index")
 
+    @abstractmethod
+    def open_index(self, path: Path) -> Any:
+        """Loads the index from `path`, or builds it and saves it there."""
+
+    @abstractmethod
     def search_queries(self, queries: Any, ef: int) -> Any:
-        return self.index.search(queries, NEIGHBOR_COUNT, ef, num_threads=self.thread_count)[0]
+        """Returns the row numbers of each query's neighbors."""
 
     def measure_recall(self, ef: int) -> float:
-        return self.query_set.compute_recall(self.search_queries(self.query_set.queries, ef))
+        if ef not in self.recalls_by_ef:
+            rows = self.search_queries(self.query_set.queries, ef)
+            self.recalls_by_ef[ef] = self.query_set.compute_recall(rows)
+        return self.recalls_by_ef[ef]
+
+    def find_lowest_ef(self, recall: float) -> int:
+        """Doubles `ef` before it bisects, because searches with a high `ef` take long."""
+        high_ef = NEIGHBOR_COUNT
+        while high_ef < MAX_PEER_EF and self.measure_recall(high_ef) < recall:
+            high_ef *= 2
+        low_ef = max(NEIGHBOR_COUNT, high_ef // 2)
+        return bisect.bisect_left(range(high_ef), recall, low_ef, key=self.measure_recall)
 
     def measure_searches(self, recall: float, duration_s: float) -> dict[str, Any]:
-        ef = bisect.bisect_left(range(MAX_PEER_EF), recall, NEIGHBOR_COUNT, key=self.measure_recall)
+        ef = self.find_lowest_ef(recall)
         # In a long batch, threads rarely wait for the slowest one.
         batch = np.tile(self.query_set.queries, (5, 1))
         start_time, start_cpu_s, search_count = time.perf_counter(), time.process_time(), 0
@@ -118,6 +131,38 @@ class Peer:
             "recall": self.measure_recall(ef),
             "ef": ef,
         }
+
+
+class SymphonyQG(Peer):
+    def open_index(self, path: Path) -> Any:
+        if path.exists():
+            return SymqgIndex.load(path)
+        base = self.query_set.base
+        bit_count = 32 if base.shape[1] <= MAX_FULL_PRECISION_DIMENSION else 8
+        index = SymqgIndex(base.shape[1], nbits=bit_count, max_degree=32, seed=1)
+        index.add(base, num_threads=self.thread_count)
+        index.save(path)
+        return index
+
+    def search_queries(self, queries: Any, ef: int) -> Any:
+        return self.index.search(queries, NEIGHBOR_COUNT, ef, num_threads=self.thread_count)[0]
+
+
+class Hnswlib(Peer):
+    def open_index(self, path: Path) -> Any:
+        base = self.query_set.base
+        index = hnswlib.Index("l2", base.shape[1])
+        if path.exists():
+            index.load_index(str(path))
+        else:
+            index.init_index(len(base), M=16, ef_construction=200)
+            index.add_items(base, num_threads=self.thread_count)
+            index.save_index(str(path))
+        return index
+
+    def search_queries(self, queries: Any, ef: int) -> Any:
+        self.index.set_ef(ef)
+        return self.index.knn_query(queries, NEIGHBOR_COUNT, num_threads=self.thread_count)[0]
 
 
 class Server:
@@ -250,7 +295,7 @@ def parse_options() -> argparse.Namespace:
     add_option("--client-cores", type=parse_cores, default="4-7")
     add_option("--recall", type=float, default=0.95)
     add_option("--pipeline", type=int, default=1, help="requests in flight on each connection")
-    add_option("--rounds", type=int, default=3)
+    add_option("--rounds", type=int, default=3, help="0 only builds the indexes")
     add_option("--seconds", type=float, default=5, help="of each measurement")
     add_option("--warm-up-seconds", type=float, default=15, help="of searches, for calibration")
     options = parser.parse_args()
@@ -272,8 +317,10 @@ def main() -> None:
         for index, half in enumerate(np.array_split(read_vectors(options.query_file), 2))
     )
     load_vectors(options, query_set)
-    peer = Peer(options, query_set)
-    ratios: dict[str, list[float]] = {}
+    peers = [SymphonyQG(options, query_set), Hnswlib(options, query_set)]
+    if options.rounds == 0:
+        return
+    ratios: dict[tuple[str, str], list[float]] = {}
     with run_server(options, options.server_cores) as server:
         efforts = {"default": (0, 0.0), "tuned": server.find_cheapest_effort(tuning_set)}
         server.wait_for_background_work()
@@ -281,15 +328,16 @@ def main() -> None:
         for setting, effort in options.rounds * list(efforts.items()):
             measurement = server.measure_searches(query_set, *effort)
             server.wait_for_background_work()
-            peer_measurement = peer.measure_searches(measurement["recall"], options.seconds)
-            ratio = measurement["searches_per_second"] / peer_measurement["searches_per_second"]
-            ratios.setdefault(setting, []).append(round(ratio, 2))
-            line = {"setting": setting, "vecgraft": measurement, "SymphonyQG": peer_measurement}
+            line = {"setting": setting, "vecgraft": measurement}
+            for peer in peers:
+                result = peer.measure_searches(measurement["recall"], options.seconds)
+                ratio = measurement["searches_per_second"] / result["searches_per_second"]
+                ratios.setdefault((setting, peer.name), []).append(round(ratio, 2))
+                line[peer.name] = result
             print(json.dumps(line), flush=True)
-    for setting, values in ratios.items():
-        print(
-            json.dumps({"setting": setting, "ratios": values, "median": statistics.median(values)})
-        )
+    for (setting, name), values in ratios.items():
+        median = statistics.median(values)
+        print(json.dumps({"setting": setting, "peer": name, "ratios": values, "median": median}))
 
 
 if __name__ == "__main__":
