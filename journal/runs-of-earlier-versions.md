@@ -345,6 +345,16 @@ Pipelined `HMGET`s of vectors on 32 connections ran at about 14,000/s on machine
 The disk's queue is full during the transfer and during the searches. A ratio of 1.5 to the raw write has the factors 1.04 for
 dead slots and the log, 1.12 for smaller writes and 1.14 for the redo; 1.13 is unexplained.
 
+## 0.3.0 against 0.2.0
+
+Median and range of three alternating runs of each version, on one otherwise idle machine with 32 EPYC cores, with 500,000 vectors of 128 dimensions.
+
+| Measure | Command | 0.3.0 | 0.2.0 |
+|---|---|---|---|
+| Searches/s on 8 threads at default settings | `bench search --seconds 4` | 56,600 (56,000 to 60,300) at recall 0.988 | 69,500 (69,100 to 73,600) at 0.985 |
+| p99 of 15,000 writes/s, three voters | `bench write --rate 15000 --seconds 8` | 17.6 ms (16.5 to 18.9) | 15.1 ms (14.2 to 22.5) |
+| Time-to-serve under load | `bench time-to-serve --shards 16:48 --hold-seconds 3` | 0.30 s (0.27 to 0.31) | 0.22 s (0.21 to 0.23) |
+
 ## Not measured
 
 - More than 8M vectors at 768 dimensions, or 20M at 128.
