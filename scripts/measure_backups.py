@@ -2,13 +2,16 @@
 """Measures backups to a local MinIO server, or with --directory to a directory.
 
 It loads a primary, backs it up under searches and writes, adds 1% of new documents and backs it up
-again. It restores that backup with another shard count, compares the digests, and backs up the
-restored cluster, which cannot continue the log of the first. Each step prints a JSON line.
+again. It restores that backup with another shard count, twice: as a read replica, whose digest it
+compares at one position, and as a new cluster. That primary audits its graph at once, so only its
+documents and vectors must stay equal. Last it backs up the new cluster, which cannot continue the
+log of the first. Each step prints a JSON line.
 Run it with the Python of .venv, and with `minio` on PATH.
 """
 
 import argparse
 import os
+import shutil
 import subprocess
 import sys
 import time
@@ -38,7 +41,10 @@ def create_backup(options: argparse.Namespace, server: Server, name: str) -> Non
     info = server.client.info("backup")
     sizes = {f"{n}_mb": info[f"backup_{n}_bytes"] / 1e6 for n in ("total", "sent", "sent_vector")}
     percent = 100 * info["backup_sent_bytes"] / (4 * options.dimension * options.rows)
-    print_result(backup=name, seconds=seconds, **sizes, sent_percent_of_vectors=percent)
+    position = info["backup_last_success_position"]
+    print_result(
+        backup=name, position=position, seconds=seconds, **sizes, sent_percent_of_vectors=percent
+    )
 
 
 def measure_load(options: argparse.Namespace, server: Server) -> list[Any]:
@@ -66,8 +72,33 @@ def insert_documents(server: Server, document_count: int) -> None:
         pipeline.execute()
 
 
-def fetch_digest(server: Server) -> Any:
-    return server.client.execute_command("DEBUG", "DIGEST")
+def fetch_digest(server: Server) -> tuple[int, str]:
+    position, digest = server.client.execute_command("WITHPOSITION", "DEBUG", "DIGEST")
+    return position, digest.decode()
+
+
+def remove_link_digest(digest: str) -> str:
+    """The digest has 16 digits each for documents, vectors, links and vector hashes."""
+    return digest[:32] + digest[48:]
+
+
+def compare_replica(options: argparse.Namespace, primary: Server, flags: list[str]) -> None:
+    directory = options.data_dir / "replica"
+    seconds = time_backup_command(options, "restore", "second", f"--data-dir={directory}", *flags)
+    with Server(options, directory, "--shards=13", f"--replica-of={primary.address}") as replica:
+        while (actual := fetch_digest(replica))[0] != (expected := fetch_digest(primary))[0]:
+            time.sleep(0.01)
+        info = replica.client.info("replication")
+        print_result(
+            restore_seconds=seconds,
+            start_seconds=replica.start_seconds,
+            last_sync_mode=info["last_sync_mode"],
+            position=actual[0],
+            has_equal_digest=actual == expected,
+        )
+    assert actual == expected, (actual, expected)
+    assert (info["last_sync_mode"], info["rebuild_count"]) == ("resume", 0), info
+    shutil.rmtree(directory)
 
 
 def measure_backups(options: argparse.Namespace, flags: list[str], stack: ExitStack) -> None:
@@ -90,20 +121,17 @@ def measure_backups(options: argparse.Namespace, flags: list[str], stack: ExitSt
         time.sleep(0.1)
     create_backup(options, primary, "second")
 
+    print_result(verify_seconds=time_backup_command(options, "verify", "second", *flags))
+    compare_replica(options, primary, flags)
+
     directory = options.data_dir / "b"
-    verify_seconds = time_backup_command(options, "verify", "second", *flags)
-    seconds = time_backup_command(options, "restore", "second", f"--data-dir={directory}", *flags)
-    restored = stack.enter_context(Server(options, directory, "--shards=13", *flags))
-    has_equal_digest = fetch_digest(restored) == fetch_digest(primary)
-    print_result(
-        verify_seconds=verify_seconds,
-        restore_seconds=seconds,
-        start_seconds=restored.start_seconds,
-        keys=restored.client.dbsize(),
-        has_equal_digest=has_equal_digest,
-    )
+    time_backup_command(options, "restore", "second", f"--data-dir={directory}", *flags)
+    restored = stack.enter_context(Server(options, directory, "--shards=5", *flags))
+    actual, expected = fetch_digest(restored), fetch_digest(primary)
+    print_result(new_cluster=actual, original=expected)
+    assert remove_link_digest(actual[1]) == remove_link_digest(expected[1])
     create_backup(options, restored, "without-log")
-    assert has_equal_digest
+    print_result(new_cluster=fetch_digest(restored), original=fetch_digest(primary))
 
 
 def main() -> None:
