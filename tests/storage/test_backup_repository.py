@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 from collections.abc import Iterator
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -326,6 +327,28 @@ def test_continue_a_backup_on_another_voter_after_a_failover_and_restore_three_v
     repository.run_command("restore", "second", "--data-dir", voters[1].data_directory)
     for voter in cluster.start_group(voters):
         keys.check_node(voter)
+
+
+def test_pass_over_a_node_that_refuses_and_list_the_time_of_the_position(
+    cluster: Cluster, directory_repository: Repository
+) -> None:
+    repository = directory_repository
+    primary = cluster.start_primary(**repository.flags)
+    replica = cluster.start_replica(primary).wait_until_serving()
+    run_backup_command("create", "first", "--address", f"{replica.address},{primary.address}")
+
+    collection_lock = repository.directory / "locks" / "collection-1"
+    collection_lock.touch()
+    primary.execute("BACKUP.START", "delayed")
+    message = run_backup_command("create", "--address", primary.address, fails=True)
+    assert '"delayed" is still running' in message
+    write_time = datetime.now(UTC)
+    primary.execute("HSET", "late", "field", "value")
+    collection_lock.unlink()
+    wait_for_state(primary, "succeeded")
+    backup = repository.list_backups()["delayed"]
+    assert backup["position"] == primary.get_position()
+    assert datetime.fromisoformat(backup["time"]) > write_time
 
 
 def test_take_only_a_name_from_the_client(

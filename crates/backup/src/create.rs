@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use vecgraft_log::Log;
 use vecgraft_memory::has_process_capacity;
 use vecgraft_persistence::{BackupExport, LOG_ENTRIES_NAME, WriteOptions, estimate_log_bytes};
@@ -26,8 +26,8 @@ pub struct BackupSource {
     pub log: Arc<Log>,
     pub cluster_name: Option<String>,
     pub cluster_id: String,
-    /// The store has every write that was committed before this time.
-    pub time: SystemTime,
+    /// The age of the oldest committed write that `store` lacks.
+    pub lag: Duration,
 }
 
 /// Blocks, and paces itself.
@@ -74,14 +74,17 @@ fn write_backup(
         (uploader.append_bytes(name, bytes)).map_err(std::io::Error::other)
     });
     ensure!(!job.cancellation.is_cancelled(), "the backup was cancelled");
-    let (position, log_end) = result?;
+    let (position, end_time, log_end) = result?;
+    let time = end_time
+        .checked_sub(source.lag)
+        .and_then(|time| time.try_into().ok());
     let files = uploader.finish()?;
     let blocks = files.iter().flat_map(|file| &file.blocks);
     let summary = BackupSummary {
         name: name.to_owned(),
         cluster_name: source.cluster_name.clone(),
         cluster_id: source.cluster_id.clone(),
-        time: source.time.try_into().unwrap_or_default(),
+        time: time.unwrap_or_default(),
         position: position.0,
         total_bytes: blocks.map(|block| block.bytes).sum(),
         sent_bytes: job.progress.transferred_bytes.load(Relaxed),

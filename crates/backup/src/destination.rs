@@ -125,6 +125,14 @@ impl RepositoryOptions {
 
 fn open_directory(directory: &Path, access: RepositoryAccess) -> Result<Repository> {
     ensure!(!directory.as_os_str().is_empty(), "--backup-url is empty");
+    // Such a name is a mistyped URL or an unexpanded home directory.
+    let text = directory.to_string_lossy();
+    let first_name = text.split('/').next().unwrap_or_default();
+    ensure!(
+        !first_name.contains(':') && !first_name.starts_with(['~', '$', ' ', '"', '\'']),
+        "--backup-url is neither s3://BUCKET[/PREFIX] nor a plain path: the first name of a \
+         relative path must not hold ':' or start with '~', '$', a space or a quote"
+    );
     if access == RepositoryAccess::Node {
         fs_err::create_dir_all(directory)?;
     }
@@ -221,6 +229,20 @@ mod tests {
         ] {
             let message = describe_refusal(location, endpoint, AmazonS3Builder::new());
             assert!(message.contains("without credentials") && !message.contains("hunter2"));
+        }
+    }
+
+    #[test]
+    fn refuse_a_mistyped_url_as_a_directory() {
+        for url in ["s3:/bucket/a", "s3:bucket", "~/backups", "$HOME/backups"] {
+            let result = open_directory(url.as_ref(), RepositoryAccess::Subcommand);
+            assert!(
+                result
+                    .err()
+                    .unwrap()
+                    .to_string()
+                    .contains("nor a plain path")
+            );
         }
     }
 

@@ -53,7 +53,7 @@ pub struct BackupSummary {
     pub name: String,
     pub cluster_name: Option<String>,
     pub cluster_id: String,
-    /// The start of the backup by the node's clock, minus the node's lag.
+    /// When the node had `position`, by its own clock, minus its lag.
     pub time: Timestamp,
     pub position: u64,
     pub total_bytes: u64,

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::SystemTime;
 use vecgraft_disk::BLOCK_BYTES;
 use vecgraft_log::{Lease, Log, LogEntry};
 use vecgraft_model::{LogIndex, Position};
@@ -106,12 +107,13 @@ impl<'a> BackupExport<'a> {
         })
     }
 
-    /// Returns the position of the backup, which includes every write applied before the call.
+    /// Returns the position of the backup, which includes every write applied before the call, and
+    /// the time at which the store had that position.
     pub fn write_files(
         self,
         options: &WriteOptions,
         append_bytes: &mut AppendBytes,
-    ) -> Result<(Position, LogEnd), PersistenceError> {
+    ) -> Result<(Position, SystemTime, LogEnd), PersistenceError> {
         let mut pacer = Pacer::new(self.log, options);
         let mut append_paced = |name: &str, bytes: &[u8]| {
             if self.lease.is_broken() {
@@ -132,6 +134,7 @@ impl<'a> BackupExport<'a> {
             }
         };
         let end_cursor = find_backup_end(self.store, redo_until)?;
+        let end_time = SystemTime::now();
         for entries in iterate_log(self.log, first_index..=end_cursor.log_index) {
             let mut bytes = Vec::new();
             for entry in entries? {
@@ -151,7 +154,7 @@ impl<'a> BackupExport<'a> {
         let log_end = LogEnd::read(self.log, end_cursor.log_index)?;
         match self.lease.is_broken() {
             true => Err(PersistenceError::StoreReplaced),
-            false => Ok((end_cursor.position, log_end)),
+            false => Ok((end_cursor.position, end_time, log_end)),
         }
     }
 }

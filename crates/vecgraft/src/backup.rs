@@ -100,17 +100,17 @@ fn start_backup(options: &ConnectionOptions, name: Option<&str>) -> Result<(Conn
     let (cluster, mut errors) = (options.create_cluster()?, Vec::new());
     let arguments = Vec::from_iter(["BACKUP.START"].into_iter().chain(name));
     for node_index in 0..options.addresses.len() {
-        let connect = || {
+        let request_start = || -> Result<_> {
             let mut connection = cluster.connect_node(node_index)?;
             let is_ready = connection.fetch_info()?.get_text("is_ready") != "0";
             ensure!(is_ready, "{} is not ready", connection.get_address());
-            Ok(connection)
+            let name = connection.call_command(&arguments)?.get_text()?.to_owned();
+            Ok((connection, name))
         };
-        match connect() {
-            Ok(mut connection) => {
-                let name = connection.call_command(&arguments)?.get_text()?.to_owned();
-                return Ok((connection, name));
-            }
+        match request_start() {
+            Ok(started) => return Ok(started),
+            // Another node would only upload the same data at the same time.
+            Err(error) if format!("{error:#}").contains("is still running") => return Err(error),
             Err(error) => errors.push(format!("{error:#}")),
         }
     }

@@ -4,7 +4,7 @@ use super::info_text::InfoText;
 use crate::server::Server;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 use vecgraft_backup::{BackupService, BackupSource, BackupState, describe_error};
 use vecgraft_model::{CommandError, NodeStatus, Reply};
 use vecgraft_protocol::build_text;
@@ -21,13 +21,12 @@ pub(super) async fn start_backup(
 ) -> Result<Reply, CommandError> {
     let (service, node) = (get_service(server)?, &server.node);
     let (store, log) = node.get_backup_source("BACKUP.START").await?;
-    let lag = Duration::from_millis(node.get_status().lag_ms);
     let source = BackupSource {
         store,
         log,
         cluster_name: node.get_cluster_name().map(String::from),
         cluster_id: format!("{:016x}", node.get_cluster_id().unwrap_or_default()),
-        time: SystemTime::now().checked_sub(lag).unwrap_or(UNIX_EPOCH),
+        lag: Duration::from_millis(node.get_status().lag_ms),
     };
     (service.start_backup(source, name).map(build_text))
         .map_err(|error| CommandError::Invalid(describe_error(&error)))
