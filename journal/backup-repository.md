@@ -52,3 +52,12 @@ by the node's lag.
 then report timeouts of an unknown address, or use the machine's role unasked. That source needs
 its own flag. S3 error documents can repeat the key id and the session token, so only their code and
 message are logged.
+
+## A digest comparison that was wrong
+
+The first run with 20M vectors reported unequal digests. It compared the new cluster with the
+original a minute after the backup, and recorded neither position. Both primaries keep auditing
+their graphs, and a new one starts with a million slots. With 500,000 text vectors under `IP`, the
+restored digest was equal at first, and seconds later differed in its link part only. That is the
+likely cause at 20M, where the parts were not recorded. The script now also starts the restored
+directory as a read replica, and compares the whole digest at one position.

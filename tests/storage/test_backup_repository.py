@@ -8,12 +8,14 @@ from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
 
+import numpy as np
 import pytest
 import redis
 from stored_keys import StoredKeys, overwrite_bytes
 
 from harness import Cluster, Node, get_binary_path, wait_until
 from harness.s3_server import ACCESS_KEY_ID, SECRET_ACCESS_KEY, S3Server
+from harness.search import search_knn
 
 BLOCK_BYTES = 4 << 20
 
@@ -349,6 +351,23 @@ def test_pass_over_a_node_that_refuses_and_list_the_time_of_the_position(
     backup = repository.list_backups()["delayed"]
     assert backup["position"] == primary.get_position()
     assert datetime.fromisoformat(backup["time"]) > write_time
+
+
+def test_restore_a_repository_of_format_version_1(
+    cluster: Cluster, directory_repository: Repository
+) -> None:
+    """Release 0.4.0 wrote the archive. Its second backup continues the log of the first."""
+    archive_path = Path(__file__).with_name("backup-repository-version-1.zip")
+    shutil.unpack_archive(archive_path, directory_repository.directory)
+    for name, expected_step, expected_count in [("first", b"1", 302), ("second", b"2", 301)]:
+        restored = directory_repository.restore_node(cluster, name)
+        assert restored.execute("HGET", "step", "number") == expected_step
+        assert restored.execute("HGET", "note", "text") == b"x" * 300
+        assert restored.execute("DBSIZE") == expected_count
+        assert search_knn(
+            restored, 1, np.frombuffer(restored.execute("HGET", "d:7", "v"), "<f4")
+        ).keys == ["d:7"]
+        assert restored.get_info()["rebuild_count"] == "0"
 
 
 def test_take_only_a_name_from_the_client(

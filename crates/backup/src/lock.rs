@@ -2,12 +2,13 @@
 //!
 //! Each side writes its lock object, and then lists those of the other kind, so at least one of
 //! two sees the other. A holder rewrites its object regularly. Ages are differences of the
-//! storage's own timestamps, so the clocks of the holders need not agree.
+//! storage's own timestamps, so the clocks of the holders need not agree. The object is empty,
+//! so that a full file system can still be freed.
 
 use crate::Repository;
 use anyhow::{Context, Result, ensure};
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -67,14 +68,14 @@ impl Lock {
             rand::random::<u64>()
         ));
         let write_time = Arc::new(Mutex::new(WriteTime::read_clocks()));
-        repository.store.put(&path, "lock".into()).await?;
+        repository.store.put(&path, PutPayload::new()).await?;
         let (stop_sender, mut stop_receiver) = oneshot::channel();
         let task_state = (repository.clone(), path.clone(), write_time.clone());
         let refresh_task = tokio::spawn(async move {
             let (repository, path, write_time) = task_state;
             while (tokio::time::timeout(REFRESH_INTERVAL, &mut stop_receiver).await).is_err() {
                 let start_time = WriteTime::read_clocks();
-                let is_written = repository.store.put(&path, "lock".into()).await.is_ok();
+                let is_written = repository.store.put(&path, PutPayload::new()).await.is_ok();
                 let mut write_time = write_time.lock();
                 if is_written && write_time.is_recent() {
                     *write_time = start_time;

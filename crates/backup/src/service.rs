@@ -8,9 +8,12 @@ use crate::{
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio_util::sync::CancellationToken;
 use vecgraft_persistence::check_backup_name;
 use vecgraft_threads::roles::BACKUP;
+
+const LOAD_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default, Eq, PartialEq)]
 pub enum BackupState {
@@ -62,26 +65,34 @@ impl BackupService {
             max_bytes_per_second != Some(0),
             "--backup-max-rate must be positive"
         );
-        let repository = options.open_repository(RepositoryAccess::Node)?;
+        options.open_repository(RepositoryAccess::Node)?;
         let service = Arc::new(Self {
             options,
             max_bytes_per_second,
             status: Mutex::default(),
         });
-        let task_service = service.clone();
-        get_runtime()?.spawn(async move {
-            match repository.find_latest(cluster_name.as_deref()).await {
-                Ok(None) => {}
-                Ok(Some(latest)) => {
-                    (task_service.status.lock().last_success).get_or_insert(latest.summary);
-                }
+        get_runtime()?.spawn(service.clone().load_last_success(cluster_name));
+        Ok(service)
+    }
+
+    async fn load_last_success(self: Arc<Self>, cluster_name: Option<String>) {
+        let find_latest = async || {
+            let repository = self.options.open_repository(RepositoryAccess::Node)?;
+            repository.find_latest(cluster_name.as_deref()).await
+        };
+        let latest = loop {
+            match find_latest().await {
+                Ok(latest) => break latest,
                 Err(error) => {
                     let error = describe_error(&error);
                     tracing::warn!(%error, "cannot read the backup repository");
+                    tokio::time::sleep(LOAD_RETRY_DELAY).await;
                 }
             }
-        });
-        Ok(service)
+        };
+        if let Some(latest) = latest {
+            (self.status.lock().last_success).get_or_insert(latest.summary);
+        }
     }
 
     pub fn get_status(&self) -> BackupStatus {
