@@ -11,3 +11,17 @@ Each limit alone therefore missed nothing, and the three together were never cou
 Measuring every combination would have taken up to 512 searches for each query.
 
 In one run of the same case the lowest recall was 0.967. A rebuilt replica beside zero vectors, which had 0.92 for the same reason, had 0.967.
+
+## The first filtered queries
+
+With 20 zero vectors that the filter rejects, the first 100 measured queries still had a recall of 0.93, and 0.72 with 150,000 vectors of 256 dimensions. They start at the
+unfiltered effort, and there the zero vectors were the ten nearest neighbors of every probe, and made searches for 100 end in a scan. Nothing was ever missed, so nothing was raised.
+
+| Start of filtered searches | 128 dimensions | 256 dimensions |
+|---|---|---|
+| The unfiltered effort for the same K | 0.93 | 0.72 |
+| Three levels above the least, for every index | 0.98 | 0.87 |
+| **Chosen:** the higher unfiltered effort of both K, and the widest one if most probes end in a scan | 1.0 | 1.0 |
+
+The chosen rule costs only where unfiltered searches scan already. It is evidence from unfiltered searches all the same: a filter whose matches are much harder than the index as a
+whole gets its effort only from its own first measurements.

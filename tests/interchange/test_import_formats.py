@@ -249,3 +249,10 @@ def test_name_the_cause_and_the_row_of_bad_input(primary, tmp_path):
     (tmp_path / "a.jsonl").write_text(format_lines(rows))
     output = run_command(f"import a.jsonl --address {primary.address}", tmp_path, 1)
     assert 'line 701, key "doc:700": ERR' in output
+
+
+def test_refuse_a_list_of_numbers_with_a_nan_without_an_index(primary, tmp_path):
+    (tmp_path / "a.jsonl").write_text('{"id": 1, "v": [0.5, NaN, 1.5]}\n')
+    output = run_command(f"import a.jsonl --address {primary.address}", tmp_path, 1)
+    assert "element 1 is 'null'" in output
+    assert primary.execute("DBSIZE") == 0

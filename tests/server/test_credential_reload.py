@@ -58,6 +58,8 @@ def test_keep_the_users_and_report_a_bad_file(
         replace_file(users_file, "other operator two\nshop hunter2")
         wait_for_error(primary, "line 2")
         assert not is_accepted(primary, "other", "two")
+        users_file.write_text("")
+        wait_for_error(primary, "it is empty")
         users_file.unlink()
         wait_for_error(primary, "No such file")
         assert client.execute("DBSIZE") == 0
@@ -86,7 +88,7 @@ def test_refuse_to_start_with_a_bad_users_file(
 def test_read_a_password_from_a_pipe_once(cluster: Cluster, tmp_path: Path) -> None:
     pipe_path, users_file = tmp_path / "pipe", tmp_path / "users"
     os.mkfifo(pipe_path)
-    users_file.write_text("")
+    users_file.write_text("# No users")
     threading.Thread(target=pipe_path.write_text, args=("piped",), daemon=True).start()
     node = cluster.create_node().spawn(password_file=pipe_path, users_file=users_file)
     wait_until(lambda: "listening" in node.read_log(), "the start")

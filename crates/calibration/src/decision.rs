@@ -2,7 +2,7 @@
 
 use crate::fine_codes::FineRecalls;
 use crate::frequent_queries::{has_nodes, select_frequent_queries};
-use crate::measurement::Measurement;
+use crate::measurement::{Measurement, WIDEST_LEVELS};
 use crate::probe::ProbeResult;
 use crate::query_window::QueryWindow;
 use crate::selection::Evidence;
@@ -76,16 +76,30 @@ impl TableEvidence<'_> {
                 let fine_miss_rate = fine_recalls.map_or(0.0, |recalls| {
                     recalls.get_miss_rate(is_filtered, count_index)
                 });
-                let mut effort =
+                let effort =
                     (self.collect_evidence(kind, frequent_queries, shared, fine_miss_rate))
                         .select_effort(current.map(|current| current.get_effort(kind)))?;
-                if is_filtered && usize::from(effort.query_count) < MIN_MEASUREMENT_COUNT {
-                    effort.levels = effort.levels.raise_to(efforts[0][count_index].levels);
-                }
                 efforts[usize::from(is_filtered)][count_index] = effort;
             }
         }
+        let start_levels = self.select_filtered_start(&efforts[0]);
+        for effort in &mut efforts[1] {
+            if usize::from(effort.query_count) < MIN_MEASUREMENT_COUNT {
+                effort.levels = effort.levels.raise_to(start_levels);
+            }
+        }
         Some(efforts)
+    }
+
+    /// Returns the levels of filtered searches that are not measured yet. A filter can reject the nodes
+    /// that make unfiltered searches easy, or that make them scan, such as placeholder vectors.
+    fn select_filtered_start(&self, unfiltered: &[KindEffort; 2]) -> EffortLevels {
+        let levels = unfiltered[0].levels.raise_to(unfiltered[1].levels);
+        let scan_count = self.stored.iter().filter(|probe| probe.needs_scan).count();
+        match 2 * scan_count > self.stored.len() {
+            true => levels.raise_to(EffortLevels::from_level(WIDEST_LEVELS.beam)),
+            false => levels,
+        }
     }
 
     fn collect_evidence(

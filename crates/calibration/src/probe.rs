@@ -6,7 +6,7 @@
 use crate::fine_misses::{FineMissRates, measure_fine_misses};
 use crate::measurement::{Measurement, WIDEST_LEVELS};
 use crate::scan_schedule::ScanSchedule;
-use vecgraft_graph::{FineDistances, Graph, Neighbor, SearchQuery, SearchScratch};
+use vecgraft_graph::{FineDistances, Graph, Neighbor, SearchMethod, SearchQuery, SearchScratch};
 use vecgraft_model::{Filter, KnnClause, Projection, SearchRequest, SearchResponse, SlotIndex};
 use vecgraft_search::{ExecuteReads, SearchContext};
 use vecgraft_state::Store;
@@ -29,6 +29,8 @@ pub(crate) struct ProbeResult {
     pub missed_nodes: Vec<SlotIndex>,
     /// `None` without fine codes. The searches above use exact distances.
     pub fine_miss_rates: Option<FineMissRates>,
+    /// An unfiltered search has ended in a scan, so its recall says nothing of a traversal.
+    pub needs_scan: bool,
     pub vector_hash: u64,
     pub sketch: QuerySketch,
 }
@@ -77,6 +79,7 @@ impl Prober<'_> {
         };
         let [small_count, large_count] = MEASURED_NEIGHBOR_COUNTS;
         let truth = self.find_ground_truth(&mut query)?;
+        self.scratch.work.method = None;
         let measurements = [
             self.measure_misses(&mut query, truth.get(..small_count)?, small_count)?,
             self.measure_misses(&mut query, &truth, large_count)?,
@@ -84,6 +87,7 @@ impl Prober<'_> {
         query.missed_nodes.sort_unstable();
         query.missed_nodes.dedup();
         Some(ProbeResult {
+            needs_scan: self.scratch.work.method >= Some(SearchMethod::CodeScan),
             measurements,
             missed_nodes: query.missed_nodes,
             fine_miss_rates: FineDistances::new(self.graph, None, vector)

@@ -166,6 +166,7 @@ mod tests {
         while window.measure_due_query(GraphSummary { digest, counts }, |query| {
             measurement_count += 1;
             Some(ProbeResult {
+                needs_scan: false,
                 fine_miss_rates: None,
                 measurements: [Measurement::without_misses(10, query.len() as f32); 2],
                 missed_nodes: Vec::new(),

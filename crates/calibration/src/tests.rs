@@ -223,6 +223,7 @@ fn create_window(measurements: &[Measurement]) -> QueryWindow {
         window.add_sample(index.to_le_bytes().to_vec(), 1, random);
         window.measure_due_query(version, |_| {
             Some(ProbeResult {
+                needs_scan: false,
                 measurements: [measurement; 2],
                 missed_nodes: vec![SlotIndex(0)],
                 fine_miss_rates: Default::default(),
@@ -257,6 +258,35 @@ fn judge_and_report_filtered_queries_apart_from_the_others() {
     let actual = (calibration.efforts)
         .map(|efforts| efforts.map(|effort| (effort.levels.beam, effort.measured_recall)));
     assert_eq!(actual, [[(MIN_LEVEL, 1.0); 2], [(9, 0.98); 2]]);
+}
+
+#[test]
+fn start_filtered_searches_at_the_widest_level_if_unfiltered_ones_scan() {
+    let easy = create_measurements(512, 0, 0.0);
+    let select_beam_level = |needs_scan, filtered_count| {
+        let stored = Vec::from_iter(create_window(&easy).list_distinct_results().map(|result| {
+            ProbeResult {
+                needs_scan,
+                ..result.clone()
+            }
+        }));
+        let evidence = TableEvidence {
+            table_id: TableId(0),
+            target_recall: TARGET_RECALL,
+            stored: stored.iter().collect(),
+            windows: &[
+                QueryWindow::default(),
+                create_window(&easy[..filtered_count]),
+            ],
+            precedes_mass_delete: false,
+        };
+        evidence.select_calibration(None, None).unwrap().efforts[1][0]
+            .levels
+            .beam
+    };
+    assert_eq!(select_beam_level(false, 0), MIN_LEVEL + START_LEVEL_MARGIN);
+    assert_eq!(select_beam_level(true, 0), EXACT_LEVEL - 1);
+    assert_eq!(select_beam_level(true, 200), MIN_LEVEL);
 }
 
 #[test]

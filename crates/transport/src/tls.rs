@@ -37,7 +37,8 @@ impl TlsConfig {
         (key_path, key): (&Path, &[u8]),
         (ca_path, authority): (&Path, &[u8]),
     ) -> Result<Self, TransportError> {
-        let key = PrivateKeyDer::from_pem_slice(key).map_err(describe_error(key_path))?;
+        let key = PrivateKeyDer::from_pem_slice(&separate_pem_sections(key))
+            .map_err(describe_error(key_path))?;
         #[allow(
             deprecated,
             reason = "ring lacks post-quantum key exchange, but builds with only a C compiler"
@@ -76,11 +77,18 @@ pub(crate) fn describe_handshake_error(error: std::io::Error) -> TransportError 
     }
 }
 
+/// Starts each section on a line of its own. The parser skips one that follows a byte order mark, or
+/// that was appended to a file without a final line break.
+fn separate_pem_sections(pem: &[u8]) -> Vec<u8> {
+    let text = String::from_utf8_lossy(pem);
+    text.replace("-----BEGIN ", "\n-----BEGIN ").into_bytes()
+}
+
 fn parse_certificates(
     path: &Path,
     pem: &[u8],
 ) -> Result<Vec<CertificateDer<'static>>, TransportError> {
-    let certificates: Vec<_> = CertificateDer::pem_slice_iter(pem)
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(&separate_pem_sections(pem))
         .collect::<Result<_, _>>()
         .map_err(describe_error(path))?;
     if certificates.is_empty() {
@@ -93,5 +101,18 @@ fn describe_error<Error: Display>(path: &Path) -> impl Fn(Error) -> TransportErr
     move |error| TransportError::TlsFile {
         path: path.to_owned(),
         reason: error.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parse_each_certificate_after_a_byte_order_mark_or_without_a_line_break() {
+        let section = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----";
+        let pem = format!("\u{feff}{section}{section}\n");
+        let certificates = parse_certificates(Path::new("ca.crt"), pem.as_bytes());
+        assert_eq!(certificates.unwrap().len(), 2);
     }
 }

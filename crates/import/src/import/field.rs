@@ -68,6 +68,9 @@ impl<'a> FieldRules<'a> {
                 return Ok(None);
             }
             _ if is_vector => self.encode_vector(&parse_vector(value)?)?.into(),
+            Value::List(elements) if !self.is_indexed && is_incomplete_vector(elements) => {
+                self.encode_vector(&parse_vector(value)?)?.into()
+            }
             Value::Floats(floats) if !self.is_indexed => self.encode_vector(floats)?.into(),
             Value::Text(text) if self.is_parsed => text.trim().as_bytes().into(),
             Value::Text(text) | Value::Number(text) => text.as_bytes().into(),
@@ -240,6 +243,12 @@ fn convert_float(&float: &f64) -> Value {
         true => Value::from_float(float as f32),
         false => Value::from_float(float),
     }
+}
+
+/// The readers turn NaN into a missing element.
+fn is_incomplete_vector(elements: &[Value]) -> bool {
+    elements.contains(&Value::Missing)
+        && (elements.iter()).all(|element| matches!(element, Value::Missing | Value::Number(_)))
 }
 
 fn is_nested(value: &Value) -> bool {

@@ -98,11 +98,13 @@ impl Schema {
             return Ok(());
         };
         let result = session.run_exchange(|connection, _| {
-            match Index::fetch_one(connection, &index.name)? {
-                // An attempt whose reply was lost has created it.
-                Some(_) => Ok(()),
-                None => create_index(connection, index),
-            }
+            create_index(connection, index).or_else(|error| {
+                // Another import has created it, or an attempt whose reply was lost.
+                match Index::fetch_one(connection, &index.name) {
+                    Ok(Some(_)) => Ok(()),
+                    _ => Err(error),
+                }
+            })
         });
         result.with_context(|| format!("cannot create the index {}", quote_name(&index.name)))
     }

@@ -35,6 +35,11 @@ pub(super) fn parse_passwords(files: &[WatchedFile]) -> anyhow::Result<Passwords
     let secrets = Vec::from_iter([&secret[..]].into_iter().chain(next_secret.as_deref()));
     let parse_users = |file: &WatchedFile| {
         let text = str::from_utf8(file.get_bytes()?).context("expected UTF-8 text")?;
+        // A rewrite in place or a full disk leaves this, and would make the nodes' secret an operator.
+        ensure!(
+            !text.trim().is_empty(),
+            "it is empty: expected users or a comment"
+        );
         Users::parse_users(text, &secrets)
     };
     let users = match files.get(2) {
