@@ -87,8 +87,8 @@ def test_document_every_role_with_its_priority() -> None:
 def test_run_an_idle_node_with_the_threads_of_the_table(primary: Node) -> None:
     expected_counts = {name: int(count) for name, _, count in ROLES if count}
     del expected_counts["spawner"], expected_counts["redo-reader"]
-    # Only `vecgraft import` and `vecgraft export` have it.
-    del expected_counts["batch-reader"]
+    # Only an import, an export or a backup repository needs these.
+    del expected_counts["batch-reader"], expected_counts["backup"]
     # A runtime's blocking threads have the name of its workers.
     runtime_names = {"consensus", "replication"}
     counts = wait_for_roles(primary, *expected_counts, "worker", "lookahead", "client")
