@@ -58,7 +58,12 @@ decodes each of two generations of a type with the other found that.
 `bench upgrade` on saturated cores showed a primary that took the full 4 s between `SIGTERM` and its handover. It waits that long for the
 pipelines of its own clients, which would otherwise be resent, and it held back all other writes meanwhile, a router's too. So one slow
 client of the primary could stall every client of every router. A router resends only the writes that were refused, and needs no such
-wait. Its links now pause after the clients' pipelines have ended, for one commit.
+wait. Its links now pause after the clients' pipelines have ended, for one commit. In a later saturated run the three handovers
+came 1.6 to 3.3 s after their signals, and the router's longest gap in writes was 446 ms.
+
+The first run, on 3 cores, and one on a machine with a load average above 100 had gaps of 8.7 s and 36 s at the router. Its clients' writes
+waited seconds and reached their 10 s timeout there, so those runs measure overload; the cause of the 36 s was not isolated.
+[Upgrades](../docs/upgrades.md#what-is-tested) has the later runs. Functions of minicbor had 0.2% of the CPU samples of one small run.
 
 ## Testing without a next release
 
