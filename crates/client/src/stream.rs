@@ -38,7 +38,7 @@ impl TlsSettings {
             .with_root_certificates(roots);
         let config = match identity_paths {
             Some((certificate_path, key_path)) => {
-                let key = PrivateKeyDer::from_pem_file(key_path)
+                let key = PrivateKeyDer::from_pem_slice(&read_pem_file(key_path)?)
                     .with_context(|| describe_file(key_path))?;
                 (builder.with_client_auth_cert(read_certificates(certificate_path)?, key))
                     .with_context(|| describe_file(key_path))?
@@ -71,9 +71,14 @@ fn describe_file(path: &Path) -> String {
     format!("cannot use the PEM file {}", path.display())
 }
 
+fn read_pem_file(path: &Path) -> Result<Vec<u8>> {
+    let pem = std::fs::read(path).with_context(|| describe_file(path))?;
+    Ok(vecgraft_transport::separate_pem_sections(&pem))
+}
+
 fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
+    let certificates: Vec<_> = CertificateDer::pem_slice_iter(&read_pem_file(path)?)
+        .collect::<Result<_, _>>()
         .with_context(|| describe_file(path))?;
     ensure!(
         !certificates.is_empty(),

@@ -26,5 +26,5 @@ pub use pinned_encodings::PinnedEncodings;
 pub use progress::ReadProgress;
 pub use secrets::PeerSecrets;
 pub use socket_control::{SocketControl, TcpStatistics};
-pub use tls::TlsConfig;
+pub use tls::{TlsConfig, separate_pem_sections};
 pub use versions::{OutdatedPeer, VersionRange};

@@ -79,7 +79,7 @@ pub(crate) fn describe_handshake_error(error: std::io::Error) -> TransportError 
 
 /// Starts each section on a line of its own. The parser skips one that follows a byte order mark, or
 /// that was appended to a file without a final line break.
-fn separate_pem_sections(pem: &[u8]) -> Vec<u8> {
+pub fn separate_pem_sections(pem: &[u8]) -> Vec<u8> {
     let text = String::from_utf8_lossy(pem);
     text.replace("-----BEGIN ", "\n-----BEGIN ").into_bytes()
 }
