@@ -207,7 +207,10 @@ pub fn record_final_state(recording: &mut Recording, timeout: Duration) -> Resul
     })?;
     remove_probes(cluster)?;
     std::thread::sleep(AUDIT_DELAY);
-    record_idle_answers(recording, timeout)?;
-    recording.record_final_digests(&nodes, timeout)?;
-    recording.record_audits(&nodes, true)
+    // Background work can move the position for longer than `timeout`, which must not skip the audit.
+    let answer_result = record_idle_answers(recording, timeout);
+    let digest_result = recording.record_final_digests(&nodes, timeout);
+    (recording.record_audits(&nodes, true))
+        .and(digest_result)
+        .and(answer_result)
 }
