@@ -133,6 +133,7 @@ product as it is.
 - [The history checker and the fault driver](history-checker.md)
 - [Simulating consensus, and what it found](consensus-simulation.md)
 - [Runs at scale](scale-runs.md)
+- [The independent check of 0.4.0](final-check.md)
 - [Tests that failed only on a busy machine](flaky-tests.md)
 - [Charging memory before the commit](memory-charges.md)
 - [The marketplace workload and the spike](marketplace-workload.md)
