@@ -25,3 +25,9 @@ unfiltered effort, and there the zero vectors were the ten nearest neighbors of 
 
 The chosen rule costs only where unfiltered searches scan already. It is evidence from unfiltered searches all the same: a filter whose matches are much harder than the index as a
 whole gets its effort only from its own first measurements.
+
+## Open: a rebuilt graph
+
+On the same data, a replica that had rebuilt its graph had a filtered recall of 0.963 to 0.967 after 8 s of traffic, and the primary 0.979 to 0.983, in three runs. In its next 1,000 searches the replica had
+0.989 or more. Its calibration aims at the target, not at the primary's recall, so nothing enforces the promised gap of 0.01 while the primary exceeds the target.
+Not tried: one level above the primary's until the replica's window is full.
