@@ -32,7 +32,7 @@ It uses TLS, users and two routers. Transactions, searches and aggregations on e
 | [Filtered recall stayed at 0.94](bugs/filtered-limits-measured-singly.md) on uniform vectors, while `measured_recall` was 0.975 | A script for an earlier bug, whose control failed too | Fixed in d75df215, and retested |
 | `backup prune` ordered by time, so a cut-off replica's backup displaced one with a higher position | Reading the draft | Fixed before it landed, and tested |
 | Filtered recall was 0.93 until 100 filtered queries were measured, which took 12 s. The data are 100,000 uniform vectors of 128 dimensions under `L2`, 20 of them zero. | A script for an earlier bug | Fixed in ad7169d9, and retested |
-| On those data, a replica that rebuilt its graph had a filtered recall of 0.967 after 8 s, which was 0.019 below the primary's | The retest on ae6d3e50. It passed on d75df215. | Open |
+| On those data, a replica that rebuilt its graph had a filtered recall of 0.967 after 8 s, which was 0.019 below the primary's. Two reruns had deficits of 0.014 and 0.005. | The retest on ae6d3e50. It passed on d75df215. | Open |
 
 `bench faults` found none of these. Nearly all of its batches change data, and the first two bugs need a batch that changes nothing, such as a failed `WATCH`.
 
@@ -47,6 +47,7 @@ The machine had 32 cores and a load average of 100 to 600, so none of its times 
 | History during the upgrade from 0.3.0: stopped by `SIGTERM`; by `SIGKILL` | A draft of 33e211b2; cc1da17c | No violation, and no node synced again |
 | Ledger before the fixes: four runs, and one between the fixes | 20d47f79; 15ec4d7a | Three passed. The others found the first two bugs. Two further runs ended on an error of the script. |
 | Ledger: four runs of 170 to 300 s, of which one reached `--max-memory` | 93064494 | No violation in 584,000 acknowledged increments and transfers |
+| Ledger: 150 s | ae6d3e50 | No violation |
 | Command model: seven seeds | 20d47f79 to cc1da17c | No violation, after the correction below |
 | Multi-index history with two, three and five voters: seven seeds | The same | Six without a violation, after the corrections below. One ended early. |
 | 14 incremental backups from five nodes under writes and failovers, each restored | 8576883e, ae6d3e50 | All equal to the model |
@@ -101,13 +102,19 @@ Three voters, two read replicas and two routers had the marketplace workload at 
 |---|---|---|
 | Commit; duration | cc1da17c; 620 s | ae6d3e50; 170 s |
 | Faults | Both replicas joined under load, and the primary was killed during their sync. Pauses, three partitions, a killed router, a `remote` replica, an old disk, an emptied primary, `FAILOVER`. | After all nodes were killed, one voter was empty. A replica joined, and the other and the primary were killed. |
-| Result | Not yet known | Not yet known |
+| Violations | None | None |
+| Acknowledged writes; searches | 2.31 million; 1.23 million | 700,000; 264,000 |
+| Digests compared; keys audited on five nodes | 50,968; none | 10,627; 112 million |
+| Recall@10 of each node: unfiltered; filtered | 0.986 to 0.987; 0.992 to 0.993 | 0.979 to 0.982; 0.990 to 0.992 |
+| Recall@100 of the unrelated queries, the lowest class | 0.955 over 135 queries | 0.949 over 58 queries, where 0.95 is promised |
+| Exit status | 1: no audit | 1: background work moved the position throughout the 75 s for the final digests |
 
-- The two replicas served 41 and 51 s after their start, through that failover. A voter served 30 to 46 s after a restart.
+- Neither history compared the answers of idle nodes. After the second, all nodes had one position and one key count.
+- The two replicas served 41 and 51 s after their start, through that failover. A voter served 24 to 46 s after a restart.
 - The first history lacks the final audit of all keys. Background work moved the position for over 400 s after the load, so the comparison of idle answers timed out,
   and `bench` then skipped the audit. It no longer does. All five nodes had equal digests afterwards.
 - The disks had 24 GB, which is less than the peak that [capacity](../docs/capacity.md) gives. The voter with the old disk used the space of its next checkpoint to catch up,
-  and then failed every checkpoint. While the quorum needed it, writes that add data got `OOM`. That is a [known issue](../docs/known-issues.md).
+  and then failed every checkpoint. While the quorum needed it, writes that add data got `OOM`. A restarted read replica failed its checkpoints too. That is a [known issue](../docs/known-issues.md).
 
 ## Not checked
 
