@@ -61,3 +61,6 @@ their graphs, and a new one starts with a million slots. With 500,000 text vecto
 restored digest was equal at first, and seconds later differed in its link part only. That is the
 likely cause at 20M, where the parts were not recorded. The script now also starts the restored
 directory as a read replica, and compares the whole digest at one position.
+
+At 10M that digest was equal. So was the new cluster's at its start, and 27 s later its link part
+alone had changed.
