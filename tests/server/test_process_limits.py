@@ -5,9 +5,7 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-
-from harness import Cluster, Node, encode_vector, wait_for_convergence, wait_until
+from harness import Cluster, Node, encode_vector, skip_test, wait_for_convergence, wait_until
 from harness.catalog import load_catalog
 from harness.raw_client import RawClient
 from harness.search import execute_commands
@@ -52,7 +50,7 @@ def forbid_new_threads(node: Node) -> Iterator[Path]:
     lines = Path("/proc/self/cgroup").read_text().splitlines()
     own_paths = [line.split(":")[2] for line in lines if line.split(":")[1] == "pids"]
     if not own_paths or not os.access(f"/sys/fs/cgroup/pids{own_paths[0]}", os.W_OK):
-        pytest.skip("no writable cgroup v1 pids controller")
+        skip_test("no writable cgroup v1 pids controller")
     cgroup = Path(f"/sys/fs/cgroup/pids{own_paths[0]}/vecgraft-test-{node.process.pid}")
     cgroup.mkdir()
     try:

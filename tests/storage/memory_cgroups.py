@@ -5,9 +5,7 @@ import os
 from collections.abc import Iterator
 from pathlib import Path
 
-import pytest
-
-from harness import Node
+from harness import Node, skip_test
 
 
 @contextlib.contextmanager
@@ -16,7 +14,7 @@ def create_cgroups(cgroup_count: int, limit_bytes: int) -> Iterator[list[Path]]:
     lines = Path("/proc/self/cgroup").read_text().splitlines()
     own_paths = [line.split(":")[2] for line in lines if line.split(":")[1] == "memory"]
     if not own_paths or not os.access(f"/sys/fs/cgroup/memory{own_paths[0]}", os.W_OK):
-        pytest.skip("no writable cgroup v1 memory controller")
+        skip_test("no writable cgroup v1 memory controller")
     parent = Path(f"/sys/fs/cgroup/memory{own_paths[0]}")
     paths = [parent / f"vecgraft-test-{os.getpid()}-{number}" for number in range(cgroup_count)]
     for path in paths:

@@ -8,7 +8,7 @@ import pytest
 import redis
 from vector_load import create_index, delete_keys, write_vectors
 
-from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, skip_test, wait_for_convergence, wait_until
 
 MIB = 1 << 20
 
@@ -191,7 +191,7 @@ def small_cgroup() -> Iterator[Path]:
     lines = Path("/proc/self/cgroup").read_text().splitlines()
     own_paths = [line.split(":")[2] for line in lines if line.split(":")[1] == "memory"]
     if not own_paths or not os.access(f"/sys/fs/cgroup/memory{own_paths[0]}", os.W_OK):
-        pytest.skip("no writable cgroup v1 memory controller")
+        skip_test("no writable cgroup v1 memory controller")
     cgroup = Path(f"/sys/fs/cgroup/memory{own_paths[0]}/vecgraft-test-{os.getpid()}")
     cgroup.mkdir()
     (cgroup / "memory.limit_in_bytes").write_text(str(512 * MIB))
