@@ -3,7 +3,7 @@
 use crate::decision::TableEvidence;
 use crate::graph_summary::GraphSummary;
 use crate::probe::{ProbeResult, Prober};
-use crate::query_window::QueryWindow;
+use crate::query_window::{QueryWindow, limit_windows};
 use crate::scan_schedule::{DEFAULT_NODES_PER_PROBE, ScanSchedule};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -13,6 +13,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use vecgraft_graph::{Graph, SearchScratch, VectorSource};
+use vecgraft_memory::get_process_memory_limit;
 use vecgraft_model::{Filter, SlotIndex, TableId};
 use vecgraft_search::SearchContext;
 use vecgraft_state::Store;
@@ -21,8 +22,11 @@ use vecgraft_state::query_sampler::{decode_query, push_bounded};
 use vecgraft_state::search_cost::is_traversal_useful;
 use vecgraft_state::table::Table;
 
-/// Measurements kept of stored vectors.
-const STORED_WINDOW_LENGTH: usize = 512;
+/// The least and the most measurements kept of the stored vectors of one table.
+const STORED_WINDOW_LENGTHS: (usize, usize) = (128, 512);
+/// The sampled queries of all tables may take the memory of the process divided by this, and so may
+/// the measurements of stored vectors.
+const PROCESS_MEMORY_DIVISOR: u64 = 32;
 /// A step measures as many probes of each kind as the table's vectors fit into this size, within
 /// `STEP_PROBE_COUNTS`. The effort is then selected again.
 const STEP_VECTOR_BYTES: usize = 512 << 20;
@@ -62,6 +66,7 @@ struct StoredProbe {
 struct TableState {
     /// Oldest first.
     stored_probes: VecDeque<StoredProbe>,
+    max_stored_count: usize,
     /// The unfiltered queries and the filtered ones, so that neither displace the others.
     windows: [QueryWindow; 2],
     scan_schedules: [ScanSchedule; 3],
@@ -114,9 +119,15 @@ impl Calibrator {
                 );
             }
         }
+        let max_bytes = (get_process_memory_limit() / PROCESS_MEMORY_DIVISOR) as usize;
+        let windows = self.tables.values_mut().flat_map(|own| &mut own.windows);
+        limit_windows(windows, max_bytes, &mut self.random);
+        let max_stored_count = (max_bytes / observations.len().max(1) / size_of::<StoredProbe>())
+            .clamp(STORED_WINDOW_LENGTHS.0, STORED_WINDOW_LENGTHS.1);
         let (priority, _, observation) = (observations.into_values())
             .filter_map(|observation| {
                 let state = self.tables.entry(observation.table.id).or_default();
+                state.limit_stored_probes(max_stored_count);
                 let priority = state.compute_priority(&observation)?;
                 // Tables take turns, except that a first calibration is completed before the next.
                 let time = state.last_step_time.filter(|_| priority != Priority::First);
@@ -194,7 +205,7 @@ impl Calibrator {
                 && let Some(result) = prober.measure_query(&vector, Filter::All, Some(node))
             {
                 let probe = StoredProbe { version, result };
-                push_bounded(&mut state.stored_probes, probe, STORED_WINDOW_LENGTH);
+                push_bounded(&mut state.stored_probes, probe, state.max_stored_count);
             }
         }
         (state.scan_schedules, state.last_step_time) = (scan_schedules, Some(Instant::now()));
@@ -233,8 +244,15 @@ fn summarize_efforts(calibration: &Calibration) -> [[impl Debug + PartialEq + Co
 }
 
 impl TableState {
+    fn limit_stored_probes(&mut self, max_count: usize) {
+        let excess_count = self.stored_probes.len().saturating_sub(max_count);
+        self.stored_probes.drain(..excess_count);
+        self.stored_probes.shrink_to(max_count);
+        self.max_stored_count = max_count;
+    }
+
     fn needs_stored_probe(&self, version: GraphSummary) -> bool {
-        self.stored_probes.len() < STORED_WINDOW_LENGTH || self.stored_probes[0].version != version
+        self.stored_probes.len() < self.max_stored_count || self.stored_probes[0].version != version
     }
 
     /// Lists the graph versions of the oldest measurement of each kind.
@@ -260,7 +278,7 @@ impl TableState {
             observation.version,
             self.windows.iter().any(QueryWindow::has_backlog),
         );
-        let is_window_open = self.stored_probes.len() < STORED_WINDOW_LENGTH
+        let is_window_open = self.stored_probes.len() < self.max_stored_count
             || self
                 .windows
                 .iter()

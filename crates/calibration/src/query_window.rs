@@ -6,6 +6,7 @@ use crate::graph_summary::GraphSummary;
 use crate::probe::ProbeResult;
 use rand::rngs::SmallRng;
 use std::collections::{HashMap, VecDeque};
+use vecgraft_model::SlotIndex;
 use vecgraft_state::effort::compute_vector_hash;
 use vecgraft_state::query_sampler::{PEAK_SAMPLE_COUNT, Reservoir, push_bounded};
 
@@ -54,7 +55,7 @@ impl QueryWindow {
     }
 
     pub fn is_full(&self) -> bool {
-        self.samples.len() == WINDOW_LENGTH
+        self.sample_count >= WINDOW_LENGTH as u64
     }
 
     pub fn count_distinct_queries(&self) -> usize {
@@ -105,9 +106,16 @@ impl QueryWindow {
                 result,
             });
         }
-        if self.probes.len() > WINDOW_LENGTH
-            && let Some(index) =
-                (0..self.probes.len()).min_by_key(|&index| self.probes[index].sample_number)
+        if self.probes.len() > WINDOW_LENGTH {
+            self.retire_oldest_probe();
+        }
+        true
+    }
+
+    /// Keeps only the result of the query whose latest sample is the oldest.
+    fn retire_oldest_probe(&mut self) {
+        if let Some(index) =
+            (0..self.probes.len()).min_by_key(|&index| self.probes[index].sample_number)
             && let Some(mut probe) = self.probes.remove(index)
         {
             probe.result.missed_nodes = Vec::new();
@@ -117,7 +125,45 @@ impl QueryWindow {
                 RETIRED_RESULT_COUNT,
             );
         }
-        true
+    }
+
+    /// Returns the bytes of the backlog, the probes, the retired results and the samples.
+    fn count_part_bytes(&self) -> [usize; 4] {
+        let count_heap_bytes = |probe: &QueryProbe| {
+            probe.query.capacity() + probe.result.missed_nodes.capacity() * size_of::<SlotIndex>()
+        };
+        [
+            self.backlog.get_memory_bytes(),
+            self.probes.capacity() * size_of::<QueryProbe>()
+                + self.probes.iter().map(count_heap_bytes).sum::<usize>(),
+            self.retired_results.capacity() * size_of::<(GraphSummary, ProbeResult)>(),
+            self.samples.capacity() * size_of::<(u64, u64)>(),
+        ]
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.count_part_bytes().iter().sum()
+    }
+
+    /// Frees a quarter of the largest part at a time, oldest first, until the window has `max_bytes`.
+    pub fn shrink_to_bytes(&mut self, max_bytes: usize, random: &mut SmallRng) {
+        loop {
+            let part_bytes = self.count_part_bytes();
+            if part_bytes.iter().sum::<usize>() <= max_bytes {
+                return;
+            }
+            match (0..part_bytes.len()).max_by_key(|&index| part_bytes[index]) {
+                Some(0) if self.backlog.release_memory(random) => {}
+                Some(0) => self.backlog = Reservoir::default(),
+                Some(1) => {
+                    (0..self.probes.len().div_ceil(4)).for_each(|_| self.retire_oldest_probe());
+                    self.probes.shrink_to_fit();
+                    self.retired_results.shrink_to_fit();
+                }
+                Some(2) => drop_oldest_quarter(&mut self.retired_results),
+                _ => drop_oldest_quarter(&mut self.samples),
+            }
+        }
     }
 
     /// Forgets the retired results that describe a graph of another size than `version`.
@@ -151,6 +197,29 @@ impl QueryWindow {
             *counts.entry(query_hash).or_default() += 1;
         }
         (self.probes.iter()).filter_map(move |probe| Some((probe, *counts.get(&probe.query_hash)?)))
+    }
+}
+
+fn drop_oldest_quarter<Element>(queue: &mut VecDeque<Element>) {
+    queue.drain(..queue.len().div_ceil(4));
+    queue.shrink_to_fit();
+}
+
+/// Shrinks the largest of `windows` to one size, so that all together have at most `max_bytes`.
+pub(crate) fn limit_windows<'a>(
+    windows: impl Iterator<Item = &'a mut QueryWindow>,
+    mut max_bytes: usize,
+    random: &mut SmallRng,
+) {
+    let mut windows = Vec::from_iter(windows.map(|window| (window.get_memory_bytes(), window)));
+    windows.sort_unstable_by_key(|(byte_count, _)| *byte_count);
+    let remaining_counts = (1..=windows.len()).rev();
+    for ((byte_count, window), remaining_count) in windows.into_iter().zip(remaining_counts) {
+        let share_bytes = max_bytes / remaining_count;
+        if byte_count > share_bytes {
+            window.shrink_to_bytes(share_bytes, random);
+        }
+        max_bytes -= byte_count.min(share_bytes);
     }
 }
 
@@ -193,6 +262,35 @@ mod tests {
             weights[usize::from(result.measurements[0].distance == 1.0)] += weight;
         }
         assert_eq!(weights, [512, 3 * 512]);
+    }
+
+    #[test]
+    fn share_one_bound_among_windows_and_keep_small_ones_whole() {
+        const MAX_BYTES: usize = 4 << 20;
+        let mut random = SmallRng::seed_from_u64(0);
+        let mut windows: [QueryWindow; 8] = Default::default();
+        for number in 0..400_u32 {
+            for (index, window) in windows.iter_mut().enumerate() {
+                let query = number.to_le_bytes().repeat(1 + 500 * index);
+                window.add_sample(query, 1, &mut random);
+                // The others only accumulate a backlog.
+                if index % 2 == 0 {
+                    measure_queries(window, 0);
+                }
+            }
+            limit_windows(windows.iter_mut(), MAX_BYTES, &mut random);
+            assert!(
+                windows
+                    .iter()
+                    .map(QueryWindow::get_memory_bytes)
+                    .sum::<usize>()
+                    <= MAX_BYTES
+            );
+        }
+        assert_eq!(windows[0].count_distinct_queries(), 400);
+        assert!((10..50).contains(&windows[6].count_distinct_queries()));
+        assert!(windows[6].list_distinct_results().count() > 300);
+        assert!((10..50).contains(&measure_queries(&mut windows[7], 0)));
     }
 
     #[test]

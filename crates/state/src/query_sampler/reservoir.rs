@@ -28,6 +28,19 @@ impl Reservoir {
         self.samples.is_empty()
     }
 
+    pub fn get_memory_bytes(&self) -> usize {
+        let vector_bytes = self.samples.iter().map(|own| own.0.vector.capacity());
+        self.samples.capacity() * size_of::<Sample>() + vector_bytes.sum::<usize>()
+    }
+
+    /// Merges the samples until a quarter fewer are left. Returns false if there is only one.
+    pub fn release_memory(&mut self, random: &mut SmallRng) -> bool {
+        let length = self.samples.len();
+        self.shrink_to_length(length * 3 / 4, random);
+        self.samples.shrink_to_fit();
+        length > 1
+    }
+
     /// Adds a sample that stands for `weight` queries.
     pub fn add_sample(&mut self, vector: Vec<u8>, weight: u64) {
         self.sequence_number += 1;
@@ -70,6 +83,7 @@ impl Reservoir {
         let mut samples = std::mem::take(&mut self.samples).into_vec();
         let index = (0..samples.len()).min_by_key(|&index| &samples[index])?;
         let Reverse(sample) = samples.swap_remove(index);
+        samples.shrink_to(4 * samples.len());
         self.samples = samples.into();
         Some((sample.vector, sample.weight))
     }
