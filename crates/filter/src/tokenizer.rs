@@ -18,6 +18,8 @@ const COMPLEX: u8 = 4;
 const BLOCK_BYTES: usize = u64::BITS as usize;
 /// A longer TEXT value is copied to the heap.
 const INLINE_TEXT_BYTES: usize = 256;
+/// A longer TEXT value is split without a copy.
+const MAX_COPIED_TEXT_BYTES: usize = 1 << 20;
 
 const BYTE_CLASSES: [u8; 256] = {
     let mut classes = [SEPARATOR; 256];
@@ -66,7 +68,7 @@ pub(crate) fn normalize_tag(tag: &[u8], is_case_sensitive: bool) -> Cow<'_, [u8]
 /// backslash. Between them, non-ASCII text is split at Unicode's word boundaries (UAX 29).
 pub(crate) fn split_words(value: &[u8]) -> impl Iterator<Item = Cow<'_, [u8]>> {
     let mut rest = value;
-    let mut pending_words = Vec::new().into_iter();
+    let mut pending_words = RunWords::default();
     std::iter::from_fn(move || {
         loop {
             if let Some(word) = pending_words.next() {
@@ -75,7 +77,10 @@ pub(crate) fn split_words(value: &[u8]) -> impl Iterator<Item = Cow<'_, [u8]>> {
             match take_run(&mut rest)? {
                 (run, PLAIN) => return Some(Cow::Borrowed(run)),
                 (run, ..COMPLEX) => return Some(Cow::Owned(run.to_ascii_lowercase())),
-                (run, _) => pending_words = segment_run(run).into_iter(),
+                (run, _) => match RunWords::new(run) {
+                    Ok(words) => pending_words = words,
+                    Err(word) => return Some(Cow::Owned(word)),
+                },
             }
         }
     })
@@ -86,7 +91,9 @@ pub(crate) fn split_words(value: &[u8]) -> impl Iterator<Item = Cow<'_, [u8]>> {
 #[inline]
 pub(crate) fn visit_words(value: &[u8], mut visit: impl FnMut(&[u8])) {
     let is_complex = |byte: u8| !byte.is_ascii() | (byte == b'\\');
-    if (value.iter()).fold(false, |has_complex, &byte| has_complex | is_complex(byte)) {
+    if value.len() > MAX_COPIED_TEXT_BYTES
+        || (value.iter()).fold(false, |has_complex, &byte| has_complex | is_complex(byte))
+    {
         return split_words(value).for_each(|word| visit(&word));
     }
     let mut text = SmallVec::<[u8; INLINE_TEXT_BYTES]>::from_slice(value);
@@ -149,38 +156,91 @@ fn take_run<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], u8)> {
     (length > 0).then_some((run, classes))
 }
 
-/// Splits a run that has escapes or non-ASCII bytes. A run that is not UTF-8 is one word.
-#[cold]
-fn segment_run(run: &[u8]) -> Vec<Vec<u8>> {
-    let run = remove_escapes(run);
-    let Ok(text) = str::from_utf8(&run) else {
-        return vec![run.to_ascii_lowercase()];
-    };
-    if text.chars().all(is_simple_letter) {
-        return vec![fold_characters(text.chars()).into_bytes()];
-    }
-    let is_escaped =
-        |character: char| character.is_ascii() && BYTE_CLASSES[character as usize] == SEPARATOR;
-    let mut words = Vec::<Vec<u8>>::new();
-    // UAX 29 alone would keep `Levi’s` together, whereas `Levi's` is two words.
-    for part in text.split(is_unicode_separator) {
-        let mut follows_escape = None;
-        for segment in part.split_word_bounds().flat_map(split_katakana) {
-            let visible_characters = segment.chars().filter(|&next| !is_invisible(next));
-            let word = fold_characters(visible_characters);
-            if word.is_empty() {
-                continue;
-            }
-            let is_continuation = follows_escape
-                .replace(word.ends_with(is_escaped))
-                .is_some_and(|follows_escape| follows_escape || word.starts_with(is_escaped));
-            match words.last_mut().filter(|_| is_continuation) {
-                Some(last_word) => last_word.extend(word.bytes()),
-                None => words.push(word.into_bytes()),
-            }
+/// The words of a run that has escapes or non-ASCII bytes, one at a time. The run has *parts* between
+/// Unicode's separators, and a part has the *segments* of UAX 29.
+///
+/// Invariant: `offset <= segment_end <= part_end`.
+#[derive(Default)]
+struct RunWords<'a> {
+    text: Cow<'a, str>,
+    offset: usize,
+    segment_end: usize,
+    part_end: usize,
+    /// The next word, which an escape can join with the following piece of its part.
+    word: Option<String>,
+}
+
+impl<'a> RunWords<'a> {
+    /// Fails with the only word if the run is not UTF-8, or needs no segmentation.
+    #[cold]
+    fn new(run: &'a [u8]) -> Result<Self, Vec<u8>> {
+        let text = match str::from_utf8(run) {
+            Ok(text) if !run.contains(&b'\\') => Cow::Borrowed(text),
+            _ => Cow::Owned(String::from_utf8(remove_escapes(run)).map_err(|error| {
+                let mut word = error.into_bytes();
+                word.make_ascii_lowercase();
+                word
+            })?),
+        };
+        match text.chars().all(is_simple_letter) {
+            true => Err(fold_characters(text.chars()).into_bytes()),
+            false => Ok(Self {
+                text,
+                ..Self::default()
+            }),
         }
     }
-    words
+
+    /// Returns the next piece of the current part.
+    fn take_piece(&mut self) -> Option<&str> {
+        if self.offset == self.segment_end {
+            let mut segments = self.text[self.offset..self.part_end].split_word_bounds();
+            self.segment_end += segments.next()?.len();
+        }
+        let piece = find_first_piece(&self.text[self.offset..self.segment_end]);
+        self.offset += piece.len();
+        Some(piece)
+    }
+
+    /// UAX 29 alone would keep `Levi’s` together, whereas `Levi's` is two words.
+    fn begin_next_part(&mut self) -> Option<()> {
+        self.offset += self.text[self.offset..].find(|next| !is_unicode_separator(next))?;
+        let rest = &self.text[self.offset..];
+        self.segment_end = self.offset;
+        self.part_end = self.offset + rest.find(is_unicode_separator).unwrap_or(rest.len());
+        Some(())
+    }
+}
+
+impl Iterator for RunWords<'_> {
+    type Item = Vec<u8>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Vec<u8>> {
+        let is_escaped =
+            |character: char| character.is_ascii() && BYTE_CLASSES[character as usize] == SEPARATOR;
+        while self.offset < self.text.len() {
+            let Some(piece) = self.take_piece() else {
+                if self.word.is_some() {
+                    break;
+                }
+                if self.begin_next_part().is_none() {
+                    *self = Self::default();
+                }
+                continue;
+            };
+            let piece = fold_characters(piece.chars().filter(|&next| !is_invisible(next)));
+            match &mut self.word {
+                _ if piece.is_empty() => {}
+                Some(word) if word.ends_with(is_escaped) || piece.starts_with(is_escaped) => {
+                    word.push_str(&piece)
+                }
+                Some(word) => return Some(std::mem::replace(word, piece).into_bytes()),
+                None => self.word = Some(piece),
+            }
+        }
+        self.word.take().map(String::into_bytes)
+    }
 }
 
 /// Returns true for the Chinese and Japanese characters that UAX 29 joins with their neighbors:
@@ -201,19 +261,14 @@ fn is_joined_cjk_character(character: char) -> bool {
     )
 }
 
-/// Makes each Katakana character, and each like it, a segment. UAX 29 does that for Kanji and
-/// Hiragana, but joins Katakana, whose compounds have no spaces either.
-fn split_katakana(mut segment: &str) -> impl Iterator<Item = &str> {
-    std::iter::from_fn(move || {
-        let length = match segment.find(is_joined_cjk_character) {
-            Some(0) => segment.graphemes(true).next()?.len(),
-            Some(length) => length,
-            None => segment.len(),
-        };
-        let first;
-        (first, segment) = segment.split_at(length);
-        (length > 0).then_some(first)
-    })
+/// Returns the first piece of a `segment`, in which each Katakana character, and each like it, is a
+/// piece. UAX 29 splits Kanji and Hiragana so, but joins Katakana, whose compounds have no spaces either.
+fn find_first_piece(segment: &str) -> &str {
+    match segment.find(is_joined_cjk_character) {
+        Some(0) => segment.graphemes(true).next().unwrap_or(segment),
+        Some(length) => &segment[..length],
+        None => segment,
+    }
 }
 
 /// Returns true for the Latin and Cyrillic letters, which need no segmentation or composition.
@@ -230,9 +285,10 @@ fn is_invisible(character: char) -> bool {
 
 /// Gives texts that differ only in case or in the composition of accents one form. Going through
 /// upper case joins `ß` with `ss`, `ς` with `σ` and `ı` with `i`. `İ` becomes `i`, without a dot.
+/// Composition buffers all adjacent combining marks, so it gets them in groups of 30 (UAX 15).
 fn fold_characters(characters: impl Iterator<Item = char>) -> String {
-    let lower_case =
-        (characters.nfc()).map(|character| character.to_lowercase().next().unwrap_or(character));
+    let lower_case = (characters.stream_safe().nfc())
+        .map(|character| character.to_lowercase().next().unwrap_or(character));
     let upper_case = lower_case.flat_map(char::to_uppercase);
     let mut follows_i = false;
     let is_kept = |character: &char| {
@@ -334,6 +390,27 @@ mod tests {
         }
         assert_eq!(fold_case("İe\u{301}".as_bytes()), "ié".as_bytes());
         assert_eq!(fold_case("İ".to_lowercase().as_bytes()), "i".as_bytes());
+    }
+
+    #[test]
+    fn split_a_long_value_in_the_memory_of_its_longest_word() {
+        for (pattern, copy_count) in [
+            ("这双跑鞋很轻，", 0),
+            ("鞋", 0),
+            ("タ", 0),
+            ("Shoe ", 0),
+            (r"鞋\-鞋", 2),
+            ("\u{301}", 3),
+        ] {
+            let value = pattern.repeat(MAX_COPIED_TEXT_BYTES / pattern.len() + 1);
+            let usage = allocation_counter::measure(|| visit_words(value.as_bytes(), |_| {}));
+            // Growing a block counts both of its sizes.
+            let max_bytes = 4096 + 3 * copy_count * value.len() / 2;
+            assert!(
+                usage.bytes_max as usize <= max_bytes,
+                "{pattern}: {usage:?}"
+            );
+        }
     }
 
     #[test]
