@@ -192,7 +192,7 @@ def test_report_an_incompatibility_and_keep_the_data_after_finalizing(cluster: C
     primary.execute("FLUSHALL")
     load_products(primary, 30)
 
-    message = f"accepts cluster version {version}, and this process cluster version {version - 1}"
+    message = f"accepts cluster version {version}, and this process cluster version"
     router = Router(cluster.directory / "router", {"data_dir": None, "shards": None})
     cluster.nodes.append(router)
     for node in (
@@ -201,6 +201,9 @@ def test_report_an_incompatibility_and_keep_the_data_after_finalizing(cluster: C
         router.start(cluster=primary.address),
     ):
         assert node.wait_for_detail(message).get_info()["is_ready"] == "0"
+        # A process without data also accepts the version of the former release.
+        versions = f" {version - 1}" if node is stopped_replica else f"s 4 to {version - 1}"
+        node.wait_for_detail(message + versions)
     replace_process(stopped_replica, NEXT_RELEASE)
     assert stopped_replica.get_info()["last_sync_mode"] == "resume"
     wait_for_convergence([primary, stopped_replica])

@@ -100,7 +100,8 @@ impl DurableState {
                 ClusterVersion::toggle_test_encoding(&body),
             ]
             .concat(),
-            _ => [vec![STATE_VERSION], body].concat(),
+            ClusterVersion::OLDEST => [vec![STATE_VERSION], body].concat(),
+            version => [vec![version.0], body].concat(),
         };
         append_checksum(&mut bytes);
         bytes

@@ -20,7 +20,9 @@ pub struct ClusterVersion(#[n(0)] pub u8);
 impl ClusterVersion {
     /// The oldest version that this release writes. It also reads the files of all earlier ones.
     pub const OLDEST: Self = Self(4);
-    const RELEASED: Self = Self(4);
+    pub const V5: Self = Self(5);
+    /// The version of this release, at which a new cluster starts.
+    pub const RELEASED: Self = Self::V5;
     /// Stands for the next release in tests of upgrades. Its records, snapshot manifests and consensus
     /// states have encodings that no release can read.
     pub const TEST: Self = Self(Self::RELEASED.0 + 1);

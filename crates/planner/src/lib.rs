@@ -545,6 +545,10 @@ impl BatchPlan<'_> {
                 // No write is accepted until this record is applied.
                 self.limits.graph_timeout = self.limits.graph_timeout.and(Some(Duration::ZERO));
                 let parent_position = self.position;
+                // A new cluster has no former release to return to.
+                if parent_position == Position::default() {
+                    self.edit_catalog().cluster_version = vecgraft_model::ClusterVersion::RELEASED;
+                }
                 self.edit_catalog().lineage.push_leadership(Leadership {
                     nonce,
                     parent_position,
