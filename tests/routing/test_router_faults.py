@@ -1,13 +1,16 @@
 """A router hides the faults of nodes from readers, and applies a write at most once and in time."""
 
 import contextlib
+import os
 import re
 import select
 import socket
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from itertools import pairwise
 
 import pytest
 import redis
@@ -20,6 +23,7 @@ from harness.router import Router, get_statistic, start_router
 
 SEARCH = encode_request(*build_search(5.1, 1))
 WRITER_COUNT = 4
+ROLLING_RESTART_COUNT = int(os.environ.get("VECGRAFT_TEST_RESTART_COUNT", "5"))
 
 
 @contextlib.contextmanager
@@ -305,3 +309,95 @@ def test_serve_after_the_primary_has_restarted_its_leadership(cluster: Cluster) 
         wait_until(lambda: incrementer.execute("HSET", "other", "f", 2) in (0, 1), "a routed write")
         count = incrementer.execute("HGET", "key", "count")
         assert count == b"1" or (count is None and isinstance(reply, ErrorReply))
+
+
+def test_keep_the_later_write_of_a_timed_out_client_on_a_key_that_others_write(
+    cluster: Cluster,
+) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    proxy.round_trip_s = 0.1
+    router = start_router(cluster, proxy)
+    router.execute("DEL", "absent")
+    keys = [f"k{index}" for index in range(16)]
+    third_client = primary.connect()
+
+    def write_twice(index: int) -> None:
+        with RawClient(router.port) as client:
+            client.send_bytes(encode_request("HSET", keys[index], "state", "old"))
+            select.select([client.socket], [], [], 0.05 + 0.025 * index)
+            client.socket.shutdown(socket.SHUT_WR)
+            primary.connect().hset(keys[index], "state", "new")
+            client.read_reply()
+
+    def write_all_keys() -> None:
+        for key in keys:
+            third_client.hincrby(key, "views")
+
+    with repeat_in_background(write_all_keys), ThreadPoolExecutor(len(keys)) as executor:
+        list(executor.map(write_twice, range(len(keys))))
+    assert [primary.execute("HGET", key, "state") for key in keys] == [b"new"] * len(keys)
+
+
+def test_report_an_abandoned_write_although_its_connection_has_written_again(
+    cluster: Cluster, primary: Node
+) -> None:
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    router = start_router(cluster, primary, replica)
+    with RawClient(router.port) as client, RawClient(router.port) as unaffected_client:
+        unaffected_client.execute("HSET", "kept", "f", 1)
+        assert unaffected_client.execute("WAIT", 1, 0) == 1
+        replica.terminate()
+        assert client.execute("HSET", "abandoned", "f", 1) == 1
+        primary.kill()
+        replica.start().execute("FAILOVER", "FORCE")
+        wait_until(lambda: router.get_info().get("primary_address") == replica.address, "switch")
+        for connection in (client, unaffected_client):
+            connection.execute("HSET", "later", "f", 1)
+        assert client.execute("WAIT", 1, 0) == 0
+        assert "another history" in client.execute("HGET", "abandoned", "f").message
+        assert client.execute("HGET", "later", "f") == b"1"
+        assert unaffected_client.execute("HGET", "kept", "f") == b"1"
+
+
+@pytest.mark.parametrize("round_trip_s", [0, 0.02])
+def test_fail_no_request_during_rolling_restarts(cluster: Cluster, round_trip_s: float) -> None:
+    proxies = cluster.start_proxied_voters()
+    for proxy in proxies.values():
+        proxy.round_trip_s = round_trip_s
+    router = start_router(cluster, *proxies.values())
+    counts, reply_times = [0] * WRITER_COUNT, [[] for _ in range(WRITER_COUNT)]
+
+    def increment_and_read(index: int, client: RawClient) -> bool:
+        counts[index] += 1
+        assert client.execute("HINCRBY", index, "n", 1) == counts[index]
+        assert int(client.execute("HGET", index, "n")) == counts[index]
+        reply_times[index].append(time.monotonic())
+        return True
+
+    with run_clients(router, WRITER_COUNT, increment_and_read):
+        for _ in range(ROLLING_RESTART_COUNT):
+            primary = cluster.wait_for_primary()
+            assert primary.terminate() == 0
+            primary.start()
+            wait_until(lambda: all(map(sees_three_voters, proxies)), "three voting voters")
+    max_gap_s = max(end - start for times in reply_times for start, end in pairwise(times))
+    print(f"longest gap: {max_gap_s:.3f} s")
+    assert max_gap_s < 4
+
+
+def sees_three_voters(voter: Node) -> bool:
+    return voter.get_info()["voting_voter_count"] == "3"
+
+
+def test_fail_no_write_when_the_primary_and_a_silent_voter_are_removed(cluster: Cluster) -> None:
+    primary, silent_voter, *_ = voters = cluster.start_voters((2,) * 5)
+    router = start_router(cluster, *voters)
+
+    def increment_counter(index: int, client: RawClient) -> bool:
+        assert isinstance(reply := client.execute("HINCRBY", index, "n", 1), int), reply
+        return True
+
+    silent_voter.pause()
+    with run_clients(router, 1, increment_counter):
+        addresses = ("127.0.0.1", primary.port, "127.0.0.1", silent_voter.port)
+        primary.execute("VOTER", "REMOVE", *addresses)

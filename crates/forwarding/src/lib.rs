@@ -9,6 +9,7 @@
 
 mod link;
 mod nodes;
+mod positions;
 mod reads;
 mod request;
 mod writes;
@@ -18,11 +19,13 @@ pub use nodes::{
     ClusterView, ClusterWatcher, NodeReport, PeerWatcher, ReportHost, RouterList, RouterStatus,
     Routes, serve_reports,
 };
+pub use positions::{AbandonedPositions, ConnectionPositions};
 pub use reads::{
     BatchEnd, BatchReply, ForwardedRead, LinkPool, ReadBatch, ReadHost, ReadLink, ReplySender,
     get_role_cost, serve_reads,
 };
 pub use request::{EncodedRequest, EncodedResult, RequestOutcome};
 pub use writes::{
-    RelayedWrite, SubmitAction, SubmitCondition, WriteClient, WriteHost, WriteRelay, WriteServer,
+    ConflictCheck, KeyReservations, RelayedWrite, WriteClient, WriteHost, WriteRelay, WriteScope,
+    WriteServer,
 };

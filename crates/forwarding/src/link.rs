@@ -82,6 +82,10 @@ pub enum LinkError {
     },
     #[error("the router has opened a later link")]
     Superseded,
+    #[error("the primary's history has been abandoned")]
+    AbandonedHistory,
+    #[error("the node shuts down")]
+    ShuttingDown,
     #[error("the confirmations of writes keep expiring before the primary gets them")]
     LateDecisions,
     #[error("the peer sent a message that does not fit the state of the link")]

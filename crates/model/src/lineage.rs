@@ -111,6 +111,12 @@ impl Lineage {
         indexes.unwrap_or((0, 0))
     }
 
+    /// Returns where this history, up to `position`, ends the last leadership that it shares with `other`.
+    pub fn find_end_of_shared_leadership(&self, position: Position, other: &Lineage) -> Position {
+        let successor = (self.leaderships).get(self.find_last_shared_leadership(other).0 + 1);
+        successor.map_or(position, |leadership| leadership.parent_position)
+    }
+
     /// Returns the last position that this history up to `position` shares with `other` up to
     /// `other_position`, or `None` if they are of two clusters.
     pub fn find_fork_position(

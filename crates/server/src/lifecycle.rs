@@ -258,14 +258,15 @@ async fn shut_down_at_fatal_error(server: Arc<Server>) {
 async fn stop_node(server: &Server) -> anyhow::Result<()> {
     let status = server.node.get_status();
     if status.role == NodeRole::Primary && status.is_durable {
-        let _pause = server.pause_writes().await;
-        match timeout(HANDOVER_TIMEOUT, server.node.fail_over(None)).await {
+        let handover = async { timeout(HANDOVER_TIMEOUT, server.node.fail_over(None)).await };
+        match server.run_handover(handover).await {
             Ok(Ok(_)) => tracing::info!("handed over leadership"),
             Ok(Err(error)) => tracing::warn!(%error, "cannot hand over leadership"),
             Err(_) => tracing::warn!(timeout = ?HANDOVER_TIMEOUT, "leadership handover timed out"),
         }
     }
-    drain_clients(server).await;
+    let write_server = &server.forwarding.write_server;
+    tokio::join!(drain_clients(server), write_server.close_links());
     if timeout(HANDOVER_TIMEOUT, server.node.shutdown())
         .await
         .is_err()

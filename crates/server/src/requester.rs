@@ -2,12 +2,14 @@
 
 use crate::clients::Client;
 use crate::reply_shape::ReplyShape;
+use crate::write_order::WriteScope;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::io;
 use std::time::{Duration, Instant};
 use vecgraft_model::{
-    CommandError, Position, ReadCommand, SearchResponse, Transaction, TransactionResult,
+    CommandError, DataCommand, Position, ReadCommand, SearchResponse, Transaction,
+    TransactionResult,
 };
 use vecgraft_protocol::{ProtocolError, RespVersion};
 
@@ -63,6 +65,7 @@ pub struct ReadRequest {
 /// One write, or one `MULTI` with a write.
 pub struct WriteRequest {
     pub transaction: Transaction,
+    pub scope: WriteScope,
     pub encoded: EncodedCommands,
     /// About the memory that `transaction` holds.
     pub byte_count: usize,
@@ -70,6 +73,12 @@ pub struct WriteRequest {
     pub version: RespVersion,
     /// Precedes the arrival of the request. A write of its keys since then may be its client's later one.
     pub conflict_start: Instant,
+    /// Follows the arrival of the request.
+    pub arrival_bound: Instant,
+}
+
+pub fn has_reads(transaction: &[DataCommand]) -> bool {
+    (transaction.iter()).any(|command| matches!(command, DataCommand::Read(_)))
 }
 
 /// An executor writes exactly one reply for each request, in order, and awaits only these methods.

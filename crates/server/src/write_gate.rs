@@ -5,6 +5,7 @@
 //! requests until the burst is answered. A router resends only refused writes, so its links pause last,
 //! and do not wait for the bursts of this node's own clients.
 
+use crate::sentinel::has_other_primary;
 use crate::server::Server;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -18,6 +19,7 @@ const BURST_TIMEOUT: Duration = Duration::from_secs(4);
 /// The end of `BURST_TIMEOUT` that is reserved for the writes of routers to finish.
 const LINK_TIMEOUT: Duration = Duration::from_millis(500);
 const BURST_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const SUCCESSOR_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub struct WriteGate {
@@ -49,7 +51,7 @@ impl Drop for GatePause<'_> {
     }
 }
 
-pub struct WritePause<'a> {
+struct WritePause<'a> {
     _pauses: [GatePause<'a>; 2],
 }
 
@@ -110,15 +112,27 @@ impl WriteGate {
     }
 }
 
-impl<B> Server<B> {
-    /// Holds back new bursts until the result is dropped, and waits for those in progress.
-    pub async fn pause_writes(&self) -> WritePause<'_> {
+impl Server {
+    /// Waits for the bursts in progress, and runs `command`. New bursts wait until it has ended, or until
+    /// another node is the primary: `VOTER REMOVE` can go on for long after its handover.
+    pub async fn run_handover<T>(&self, command: impl Future<Output = T>) -> T {
         let wake_clients = || {
             for client in self.clients.list_clients() {
                 client.waker.wake();
             }
         };
-        self.write_gate.pause_writes(wake_clients).await
+        let pause = self.write_gate.pause_writes(wake_clients).await;
+        let resume_writes = async {
+            while !has_other_primary(&self.node.get_status()) {
+                sleep(SUCCESSOR_POLL_INTERVAL).await;
+            }
+            drop(pause);
+            std::future::pending().await
+        };
+        tokio::select! {
+            output = command => output,
+            output = resume_writes => output,
+        }
     }
 }
 

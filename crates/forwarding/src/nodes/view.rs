@@ -1,23 +1,27 @@
 //! Decides from the nodes' reports which cluster and history a router uses, and which nodes. No I/O.
 //!
 //! Invariants: the cluster never changes once it is selected. The history changes only to one that
-//! continues or supersedes it.
+//! continues or supersedes it, or that shows it to have begun on an old disk.
 
 use super::reports::NodeReport;
-use crate::{LinkError, Target};
+use crate::{AbandonedPositions, LinkError, Target};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use vecgraft_model::{HistoryRelation, Lineage, NodeAddress, NodeRole, NodeStatus, Position};
+use vecgraft_model::{
+    HistoryRelation, Lineage, NodeAddress, NodeRole, NodeStatus, Position, ServingState,
+};
 
 /// An unreachable node is forgotten once a cluster with a primary has not listed it for this long.
 const ADDRESS_RETENTION: Duration = Duration::from_secs(10);
 const LIST_INTERVAL: Duration = Duration::from_millis(200);
 /// Voters are asked only if no read replica is, so that their work does not grow with the list.
 const VOTER_LIST_INTERVAL: Duration = Duration::from_millis(400);
-/// The list of a node without a primary is incomplete, so such a node is asked last.
+/// The list of a node without the current primary is incomplete, so such a node is asked last.
 const ISOLATED_LIST_INTERVAL: Duration = Duration::from_millis(600);
+/// More than a history advances between two reports, and less than `FAILOVER FORCE` skips.
+const UNREPORTED_POSITION_COUNT: u64 = 1 << 19;
 
 /// Where requests may go.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -26,6 +30,38 @@ pub struct Routes {
     pub primary: Option<Target>,
     /// A node has sent nothing since it was a read target, and may resume.
     pub has_silent_node: bool,
+    /// The latest of the history, whose primary may be unreachable.
+    pub leadership_nonce: Option<u64>,
+    pub abandoned_positions: Vec<Range<Position>>,
+}
+
+impl Routes {
+    /// Returns whether any node has reported a successor of `primary`.
+    pub(crate) fn supersedes_primary(&self, primary: &Target) -> bool {
+        self.leadership_nonce != Some(primary.leadership_nonce)
+            || (self.primary.as_ref()).is_some_and(|current| current.identity != primary.identity)
+    }
+}
+
+/// How nodes have served a history, in the order of the evidence that it is not that of an old disk.
+#[derive(Clone, Copy, Default, Eq, Ord, PartialEq, PartialOrd)]
+enum HistoryEvidence {
+    /// A voter stops serving once its old disk is detected.
+    #[default]
+    NotServed,
+    /// A first voter with a disk from before `VOTER ADD` leads alone.
+    OneVoter,
+    SeveralVoters,
+}
+
+impl HistoryEvidence {
+    fn from_report(report: &NodeReport) -> Self {
+        match (report.status.state, report.status.is_durable) {
+            (ServingState::Serving, true) => Self::SeveralVoters,
+            (ServingState::Serving, false) => Self::OneVoter,
+            _ => Self::NotServed,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -46,7 +82,7 @@ pub struct ClusterView {
     lineage: Arc<Lineage>,
     /// The highest position that a node has reported with `lineage`.
     position: Position,
-    /// From each fork by `FAILOVER FORCE` to the forced history's first position that a node reported.
+    evidence: HistoryEvidence,
     abandoned_positions: Vec<Range<Position>>,
     list_time: Option<Instant>,
 }
@@ -59,6 +95,7 @@ impl ClusterView {
                 .collect(),
             lineage: Arc::default(),
             position: Position(0),
+            evidence: HistoryEvidence::default(),
             abandoned_positions: Vec::new(),
             list_time: None,
         }
@@ -70,6 +107,10 @@ impl ClusterView {
 
     pub fn get_position(&self) -> Position {
         self.position
+    }
+
+    pub fn get_abandoned_positions(&self) -> &AbandonedPositions {
+        &self.abandoned_positions
     }
 
     /// The leadership `nonce` has acknowledged a write at `position`, which no report may have shown.
@@ -106,13 +147,6 @@ impl ClusterView {
 
     /// Counts the nodes that serve the write at `position`, except the primary.
     pub fn count_replicas(&self, position: Position) -> usize {
-        if self
-            .abandoned_positions
-            .iter()
-            .any(|range| range.contains(&position))
-        {
-            return 0;
-        }
         let replicas =
             (self.iterate_members()).filter(|report| report.status.role != NodeRole::Primary);
         (replicas.filter(|report| {
@@ -129,7 +163,12 @@ impl ClusterView {
             .and_then(|entry| entry.result.as_ref())
         {
             Some(Ok(report)) if !self.is_in_cluster(report) => return false,
-            Some(Ok(report)) if report.status.primary_address.is_none() => ISOLATED_LIST_INTERVAL,
+            Some(Ok(report))
+                if report.status.primary_address.is_none()
+                    || report.lineage.get_latest_nonce() != self.lineage.get_latest_nonce() =>
+            {
+                ISOLATED_LIST_INTERVAL
+            }
             Some(Ok(report)) if report.status.is_voter() => VOTER_LIST_INTERVAL,
             Some(Ok(_)) => LIST_INTERVAL,
             _ => return false,
@@ -140,7 +179,10 @@ impl ClusterView {
     }
 
     pub(super) fn record_list(&mut self, nodes: Vec<NodeStatus>, now: Instant) {
-        let has_primary = nodes.iter().any(|node| node.role == NodeRole::Primary);
+        let has_primary = nodes.iter().any(|node| {
+            node.role == NodeRole::Primary
+                && node.history_point.map(|point| point.nonce) == self.lineage.get_latest_nonce()
+        });
         for node in nodes {
             let entry = self.nodes.entry(node.address).or_insert(NodeEntry {
                 listed_time: Some(now),
@@ -156,10 +198,8 @@ impl ClusterView {
         }
     }
 
-    pub(super) fn record_result(&mut self, address: &str, result: Result<NodeReport, LinkError>) {
-        if let Ok(report) = &result {
-            self.follow_history(report);
-        }
+    pub(crate) fn record_result(&mut self, address: &str, result: Result<NodeReport, LinkError>) {
+        let report = result.as_ref().ok().cloned();
         if let Some(entry) = self.nodes.get_mut(address) {
             let last_report =
                 (entry.result.take().and_then(Result::ok)).or(entry.silent_report.take());
@@ -172,19 +212,27 @@ impl ClusterView {
                 .and_then(|report| report.lineage.get_cluster_id());
             (entry.cluster_id, entry.result) = (cluster_id.or(entry.cluster_id), Some(result));
         }
-        if self.lineage.get_cluster_id().is_none()
+        if let Some(report) = &report {
+            self.follow_history(report, false);
+        }
+        let is_first_selection = self.lineage.get_cluster_id().is_none()
             && self.nodes.values().all(|entry| entry.result.is_some())
-            && self.list_clusters().len() == 1
-        {
-            let reports = self.iterate_reports().map(|(_, report)| report.clone());
-            let reports =
-                Vec::from_iter(reports.filter(|report| report.lineage.get_cluster_id().is_some()));
+            && self.list_clusters().len() == 1;
+        if is_first_selection {
             // The only node with data can have failed since its report.
-            let Some(first) = reports.first() else { return };
-            (self.lineage, self.position) = (first.lineage.clone(), first.position);
-            reports
-                .iter()
-                .for_each(|report| self.follow_history(report));
+            let first = (self.iterate_reports().map(|(_, report)| report))
+                .find(|report| report.lineage.get_cluster_id().is_some());
+            (self.lineage, self.position) = first.map_or_else(Default::default, |first| {
+                (first.lineage.clone(), first.position)
+            });
+        }
+        // A primary is used only after its history has been compared with all others.
+        if is_first_selection
+            || report.is_some_and(|report| report.status.role == NodeRole::Primary)
+        {
+            for report in Vec::from_iter(self.iterate_reports().map(|(_, report)| report.clone())) {
+                self.follow_history(&report, is_first_selection);
+            }
         }
     }
 
@@ -195,13 +243,18 @@ impl ClusterView {
             .collect()
     }
 
-    fn follow_history(&mut self, report: &NodeReport) {
+    /// `is_first_selection` if no request has used the selected history.
+    fn follow_history(&mut self, report: &NodeReport, is_first_selection: bool) {
         if !self.is_in_cluster(report) {
             return;
         }
-        let own_nonce = self.lineage.get_latest_nonce();
+        let (own_nonce, evidence) = (
+            self.lineage.get_latest_nonce(),
+            HistoryEvidence::from_report(report),
+        );
         if report.lineage.get_latest_nonce() == own_nonce {
-            return self.position = self.position.max(report.position);
+            self.position = self.position.max(report.position);
+            return self.evidence = self.evidence.max(evidence);
         }
         let relation = (self.lineage).compare_history(self.position, &report.lineage);
         let is_later = match (
@@ -213,22 +266,63 @@ impl ClusterView {
             (HistoryRelation::Superseded { .. }, HistoryRelation::Superseded { .. }) => {
                 let mut reports = self.iterate_reports();
                 report.position > self.position
-                    && reports.all(|(_, other)| other.lineage.get_latest_nonce() != own_nonce)
+                    && (is_first_selection
+                        || reports.all(|(_, other)| other.lineage.get_latest_nonce() != own_nonce))
             }
             (HistoryRelation::Superseded { .. }, _) => true,
+            (HistoryRelation::Diverged { .. }, HistoryRelation::Diverged { .. }) => {
+                self.has_selected_old_disk(report, is_first_selection)
+            }
             _ => false,
         };
-        if is_later {
-            // This router can have relayed writes beyond the last reported position.
-            let relation = self
-                .lineage
-                .compare_history(Position(u64::MAX), &report.lineage);
-            if let HistoryRelation::Superseded { fork_position } = relation {
-                self.abandoned_positions
-                    .push(Position(fork_position.0 + 1)..report.position);
-            }
-            (self.lineage, self.position) = (report.lineage.clone(), report.position);
+        if !is_later {
+            return;
         }
+        // This router can have shown positions beyond the last reported one.
+        let unreported_relation =
+            (self.lineage).compare_history(Position(u64::MAX), &report.lineage);
+        let fork_and_end = match (relation, unreported_relation) {
+            (HistoryRelation::Diverged { fork_position }, _) => Some((fork_position, u64::MAX)),
+            // A node can also have answered from the forced history before it reported that.
+            (_, HistoryRelation::Superseded { fork_position }) => Some((
+                fork_position,
+                fork_position.max(self.position).0 + UNREPORTED_POSITION_COUNT,
+            )),
+            _ => None,
+        };
+        self.evidence = match fork_and_end {
+            Some((fork_position, end)) => {
+                (self.abandoned_positions).push(Position(fork_position.0 + 1)..Position(end));
+                evidence
+            }
+            None if evidence == HistoryEvidence::NotServed => self.evidence,
+            None => evidence,
+        };
+        (self.lineage, self.position) = (report.lineage.clone(), report.position);
+    }
+
+    /// Returns whether the selected history, and not that of `report`, began on an old disk. One has,
+    /// because they have diverged without a force.
+    fn has_selected_old_disk(&self, report: &NodeReport, is_first_selection: bool) -> bool {
+        let evidence = HistoryEvidence::from_report(report);
+        let get_rank = |lineage: &Lineage, position, evidence, other: &Lineage| {
+            let holders = self.iterate_reports().map(|(_, node)| node).filter(|node| {
+                lineage.compare_history(position, &node.lineage) == HistoryRelation::Prefix
+            });
+            let roles = Vec::from_iter(holders.map(|node| node.status.role));
+            let is_durable = evidence == HistoryEvidence::SeveralVoters;
+            (
+                // An old disk ends early in the last shared leadership, unless it was copied at its end.
+                lineage.find_end_of_shared_leadership(position, other),
+                is_durable,
+                evidence != HistoryEvidence::NotServed || !roles.is_empty(),
+                // A replica keeps the history that its primary has lost. But a router does not leave
+                // several voters for a replica, which may have followed an old disk itself.
+                !roles.contains(&NodeRole::Primary) && (is_first_selection || !is_durable),
+            )
+        };
+        get_rank(&report.lineage, report.position, evidence, &self.lineage)
+            > get_rank(&self.lineage, self.position, self.evidence, &report.lineage)
     }
 
     /// A deposed primary does not know the latest leadership, whatever it takes itself for.
@@ -258,6 +352,8 @@ impl ClusterView {
             primary: primary.and_then(NodeReport::create_target),
             has_silent_node: (self.nodes.values())
                 .any(|entry| entry.silent_report.as_ref().is_some_and(accepts_reads)),
+            leadership_nonce: self.lineage.get_latest_nonce(),
+            abandoned_positions: self.abandoned_positions.clone(),
         }
     }
 

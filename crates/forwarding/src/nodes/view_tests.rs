@@ -1,5 +1,5 @@
 use super::*;
-use vecgraft_model::{Leadership, ServingState};
+use vecgraft_model::{HistoryPoint, Leadership};
 
 /// A nonce, a parent position, and whether the leadership was forced.
 type LeadershipModel = (u64, u64, bool);
@@ -29,6 +29,10 @@ fn create_report(
             state: ServingState::Serving,
             is_ready: true,
             primary_address: Some("a".into()),
+            history_point: (lineage.get_latest_nonce()).map(|nonce| HistoryPoint {
+                nonce,
+                position: Position(position),
+            }),
             ..NodeStatus::default()
         },
         lineage: Arc::new(lineage),
@@ -210,9 +214,13 @@ fn fetch_the_list_from_a_voter_only_if_no_read_replica_is_polled() {
 fn forget_an_unreachable_replica_only_in_a_cluster_with_a_primary() {
     let (mut view, now) = (create_view(), Instant::now());
     let [primary, replica] = [("a", NodeRole::Primary), ("d", NodeRole::ReadReplica)]
-        .map(|(address, role)| create_report(address, role, &[FIRST], 5).status);
+        .map(|(address, role)| create_report(address, role, &[FIRST], 5));
+    record_reports(&mut view, std::slice::from_ref(&primary));
+    let (primary, replica) = (primary.status, replica.status);
+    let superseded = create_report("b", NodeRole::Primary, &[FIRST, (2, 1, false)], 5).status;
     view.record_list(vec![primary.clone(), replica], now);
     view.record_list(Vec::new(), now + ADDRESS_RETENTION);
+    view.record_list(vec![superseded], now + ADDRESS_RETENTION);
     assert_eq!(view.list_addresses().count(), 4);
     view.record_list(vec![primary], now + ADDRESS_RETENTION);
     assert_eq!(view.list_addresses().count(), 3);
@@ -227,4 +235,70 @@ fn wait_for_a_seed_that_fails_between_its_report_and_the_last_first_poll() {
     assert_eq!(format_routes(&view), ":");
     record_reports(&mut view, &[primary]);
     assert_eq!(format_routes(&view), "a:a");
+}
+
+/// Returns the routes of a new router, which must not depend on the order of the addresses.
+fn select_first_routes(nodes: &[(NodeRole, &[LeadershipModel], u64, bool)]) -> Option<(u64, bool)> {
+    let mut selections = Vec::new();
+    for first_index in 0..nodes.len() {
+        let addresses = ["a", "b", "c"].iter().cycle().skip(first_index);
+        let reports = (nodes.iter().zip(addresses)).map(
+            |(&(role, history, position, is_durable), address)| {
+                let mut report = create_report(address, role, history, position);
+                report.status.is_durable = is_durable;
+                if role == NodeRole::Voter && !is_durable {
+                    // A fenced voter, which has learned the current voters.
+                    let status = &mut report.status;
+                    (status.role, status.state, status.is_durable) =
+                        (NodeRole::ReadReplica, ServingState::CatchingUp, true);
+                }
+                report
+            },
+        );
+        let mut view = create_view();
+        record_reports(&mut view, &Vec::from_iter(reports));
+        let routes = view.select_routes();
+        selections.push((routes.leadership_nonce?, routes.primary.is_some()));
+    }
+    selections.dedup();
+    selections.pop().filter(|_| selections.is_empty())
+}
+
+#[test]
+fn select_the_history_that_an_old_disk_has_lost_in_any_order_of_addresses() {
+    use NodeRole::{Primary, ReadReplica, Voter};
+    let old_disk = [FIRST, (2, 40, false)];
+    // A disk that was copied while its node was stopped ends with a leadership.
+    for (history, nonce) in [(&[FIRST][..], 1), (&[FIRST, (3, 40, false)], 3)] {
+        for is_durable in [false, true] {
+            let nodes = [
+                (Primary, &old_disk[..], 90, is_durable),
+                (ReadReplica, history, 50, is_durable),
+            ];
+            assert_eq!(select_first_routes(&nodes), Some((nonce, false)));
+        }
+        for old_disk_role in [Primary, Voter, ReadReplica] {
+            let nodes = [
+                (old_disk_role, &old_disk[..], 90, false),
+                (Primary, history, 50, true),
+                (Voter, history, 50, true),
+            ];
+            assert_eq!(select_first_routes(&nodes), Some((nonce, true)));
+        }
+    }
+}
+
+#[test]
+fn leave_an_old_disk_for_good_once_a_replica_reports_the_lost_writes() {
+    let mut view = create_view();
+    let primary = create_report("a", NodeRole::Primary, &[FIRST, (2, 40, false)], 90);
+    record_reports(&mut view, std::slice::from_ref(&primary));
+    assert_eq!(format_routes(&view), "a:a");
+    let replica = create_report("b", NodeRole::ReadReplica, &[FIRST, (3, 40, false)], 50);
+    record_reports(&mut view, &[primary.clone(), replica]);
+    assert_eq!(format_routes(&view), "b:");
+    assert!(view.get_abandoned_positions()[0].contains(&Position(90)));
+    let follower = create_report("c", NodeRole::ReadReplica, &[FIRST, (2, 40, false)], 90);
+    record_reports(&mut view, &[primary, follower]);
+    assert_eq!(format_routes(&view), ":");
 }

@@ -4,11 +4,12 @@ use super::link::{Attempt, AttemptState, ReadLink};
 use super::messages::{BatchEnd, BatchReply, ReadBatch};
 use super::retry::RetryPolicy;
 use super::selection::{CostEstimator, select_cheapest};
-use crate::{NodeIdentity, Routes};
+use crate::{ConnectionPositions, NodeIdentity, Routes};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
 use std::future::poll_fn;
 use std::ops::ControlFlow::{Break, Continue};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
@@ -30,6 +31,8 @@ pub struct LinkPool {
     links: Mutex<Vec<Arc<ReadLink>>>,
     /// That of the routes.
     has_silent_node: AtomicBool,
+    /// Those of the routes.
+    abandoned_positions: Mutex<Vec<Range<Position>>>,
 }
 
 enum AttemptEvent {
@@ -56,6 +59,7 @@ impl LinkPool {
 
     fn set_targets(&self, transport: &Arc<Transport>, routes: &Routes) {
         self.has_silent_node.store(routes.has_silent_node, Relaxed);
+        (self.abandoned_positions.lock()).clone_from(&routes.abandoned_positions);
         let mut links = self.links.lock();
         let mut old_links: HashMap<_, _> =
             links.drain(..).map(|link| (link.identity, link)).collect();
@@ -64,6 +68,11 @@ impl LinkPool {
                 .inspect(|link| link.update_target(target))
                 .unwrap_or_else(|| ReadLink::start(transport.clone(), target.clone()))
         }));
+    }
+
+    /// Moves `positions` to the history of the links.
+    pub fn update_positions(&self, positions: &mut ConnectionPositions) {
+        positions.follow_history(&self.abandoned_positions.lock());
     }
 
     pub fn has_connected_link(&self) -> bool {

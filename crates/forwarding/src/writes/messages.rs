@@ -9,7 +9,7 @@ use std::time::Duration;
 pub(super) struct Round {
     /// One for each write that the primary holds, in order.
     pub decisions: Vec<Decision>,
-    /// The decisions expire this long after the primary has ended the preceding round.
+    /// How long other writers of the keys that the primary holds wait for the next decisions.
     pub validity: Duration,
     pub new_writes: Vec<EncodedRequest>,
 }

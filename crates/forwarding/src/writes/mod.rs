@@ -4,20 +4,23 @@
 //! takes two rounds on it:
 //!
 //! ```text
-//! router ── write ──────────────► primary   holds it
+//! router ── write ──────────────► primary   holds it, and reserves its keys
 //!        ◄─ end of round ────────
-//!        ── "its client waits" ─►           submits it, if this confirmation is recent and no other
-//!        ◄─ end of round, result            connection has written its keys since; else asks again
+//!        ── "its client waits" ─►           submits it, unless a later write of its keys has ended
+//!        ◄─ end of round, result            its wait for this confirmation; else asks again
 //! ```
 //!
 //! Invariants: a write that the router has not confirmed never takes effect. The router repeats only
-//! such a write, or one that the primary has refused. A confirmation that is delayed on its way has no
-//! effect, nor has one on a link that the router has replaced.
+//! such a write, or one that the primary has refused. No write follows one of the same key that reached
+//! the primary after the router last saw its client wait. A confirmation on a link that the router has
+//! replaced has no effect.
 
 mod messages;
 mod prepared;
 mod queue;
 mod relay;
+mod reservations;
+mod scope;
 mod server;
 #[cfg(test)]
 mod server_tests;
@@ -26,7 +29,9 @@ mod simulation;
 #[cfg(test)]
 mod wire_tests;
 
-pub use prepared::{SubmitAction, SubmitCondition};
+pub use prepared::ConflictCheck;
 pub use queue::{RelayedWrite, WriteClient};
 pub use relay::WriteRelay;
+pub use reservations::KeyReservations;
+pub use scope::WriteScope;
 pub use server::{WriteHost, WriteServer};

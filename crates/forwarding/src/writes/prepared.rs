@@ -1,123 +1,101 @@
 //! The writes that the primary holds for one router until it confirms them. No I/O.
 
-use super::messages::Decision;
-use std::collections::VecDeque;
+use super::messages::{Decision, Round};
+use super::reservations::{KeyReservations, Reservation};
+use super::scope::WriteScope;
+use crate::LinkError;
+use crate::link::IDLE_TIMEOUT;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
-use vecgraft_model::CommandError;
 
-/// The condition on which a write is submitted. It is evaluated under the lock that orders writes.
+/// Bounds the wait of other writers for a router. It is below the 5 s socket timeout of redis-py.
+const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(3);
+
+/// Refuses the write of a client whose input has ended. It is evaluated under the lock that orders writes.
 #[derive(Clone, Copy, Debug)]
-pub struct SubmitCondition {
+pub struct ConflictCheck {
     /// A write of the same key since this time is a conflict.
     pub conflict_start: Instant,
     /// So is a write of an unknown key since this time, at which the client's input was still open.
     pub open_time: Instant,
-    expiry_time: Instant,
-    on_conflict: ConflictAction,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum ConflictAction {
-    AskAgain,
-    /// The client has outlasted one conflict. A key that others write in every round trip would
-    /// otherwise never be written through a router.
-    Submit,
-    Refuse,
-}
-
-pub enum SubmitAction {
-    Submit,
-    Refuse(CommandError),
-    AskAgain,
-}
-
-impl SubmitCondition {
-    pub fn select_action(self, has_conflict: bool, now: Instant) -> SubmitAction {
-        match (has_conflict, self.on_conflict) {
-            _ if now > self.expiry_time => SubmitAction::AskAgain,
-            (false, _) | (true, ConflictAction::Submit) => SubmitAction::Submit,
-            (true, ConflictAction::AskAgain) => SubmitAction::AskAgain,
-            (true, ConflictAction::Refuse) => SubmitAction::Refuse(CommandError::Invalid(
-                "not applied: the input of this connection has ended, and another connection has \
-                 written the same key while this write waited"
-                    .into(),
-            )),
-        }
-    }
 }
 
 pub(super) struct PreparedWrites<Write> {
-    writes: VecDeque<Write>,
-    /// This many of the first writes were confirmed in time before a conflict.
-    reconfirmed_count: usize,
+    writes: Vec<(Write, WriteScope)>,
+    table: Arc<KeyReservations>,
+    /// Of the keys of `writes`, from `round_end_time` on.
+    reservation: Option<Reservation>,
     /// Precedes the router's look at the clients for its next decisions.
     round_end_time: Instant,
 }
 
 impl<Write> PreparedWrites<Write> {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(table: Arc<KeyReservations>, now: Instant) -> Self {
         Self {
-            writes: VecDeque::new(),
-            reconfirmed_count: 0,
+            writes: Vec::new(),
+            table,
+            reservation: None,
             round_end_time: now,
         }
     }
 
-    pub fn count_writes(&self) -> usize {
-        self.writes.len()
+    /// Returns whether the router can confirm no write, so that a close leaves no outcome unknown.
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
     }
 
-    /// Follows `decisions` until `submit` returns its write for `AskAgain`, and returns their number.
+    /// Returns whether the decisions of `round` hold. They then do so however long their writes wait.
+    pub fn accept_decisions(&self, round: &Round, now: Instant) -> Result<bool, LinkError> {
+        if round.decisions.len() != self.writes.len() {
+            return Err(LinkError::UnexpectedMessage);
+        }
+        // The router can have given up on a later round, and has then told its clients so.
+        Ok(now <= self.round_end_time + round.validity + IDLE_TIMEOUT
+            && (self.reservation.as_ref()).is_some_and(Reservation::confirm_keys))
+    }
+
+    /// Decisions must have been accepted.
+    pub fn get_reservation(&self) -> &Reservation {
+        (self.reservation.as_ref()).expect("held writes have a reservation")
+    }
+
+    /// Follows accepted `decisions`, once no earlier reservation has one of their keys.
     pub fn follow_decisions(
         &mut self,
         decisions: &[Decision],
-        validity: Duration,
-        get_time: impl Fn() -> Instant,
-        mut submit: impl FnMut(Write, SubmitCondition) -> Result<(), Write>,
-    ) -> usize {
-        assert_eq!(
-            decisions.len(),
-            self.writes.len(),
-            "each write needs a decision"
-        );
-        let (start_time, expiry_time) = (self.round_end_time, self.round_end_time + validity);
-        for (index, decision) in decisions.iter().enumerate() {
-            let write = self.writes.pop_front().expect("the lengths are equal");
-            let no_ages = (Duration::ZERO, Duration::ZERO);
-            let (on_conflict, (request_age, close_age)) = match *decision {
+        mut submit: impl FnMut(Write, &WriteScope, Option<ConflictCheck>),
+    ) {
+        for ((write, scope), decision) in self.writes.drain(..).zip(decisions) {
+            let check = match *decision {
                 Decision::Withdraw => continue,
-                Decision::Submit if index < self.reconfirmed_count => {
-                    (ConflictAction::Submit, no_ages)
-                }
-                Decision::Submit => (ConflictAction::AskAgain, no_ages),
+                Decision::Submit => None,
                 Decision::SubmitUnlessOverwritten {
                     request_age,
                     close_age,
-                } => (ConflictAction::Refuse, (request_age, close_age)),
+                } => Some(ConflictCheck {
+                    conflict_start: self.round_end_time - request_age,
+                    open_time: self.round_end_time - close_age,
+                }),
             };
-            let condition = SubmitCondition {
-                conflict_start: start_time - request_age,
-                open_time: start_time - close_age,
-                expiry_time,
-                on_conflict,
-            };
-            if let Err(write) = submit(write, condition) {
-                self.writes.push_front(write);
-                self.reconfirmed_count = self.writes.len() * usize::from(get_time() <= expiry_time);
-                return index;
-            }
+            submit(write, &scope, check);
         }
-        self.reconfirmed_count = 0;
-        decisions.len()
+        self.reservation = None;
     }
 
-    /// Call it before the reply to the round is sent.
+    /// Call it before the reply to the round is sent. `validity` is that of the round.
     pub fn end_round(
         &mut self,
-        new_writes: impl Iterator<Item = Write>,
+        new_writes: impl Iterator<Item = (Write, WriteScope)>,
+        validity: Duration,
         get_time: impl Fn() -> Instant,
     ) {
+        self.reservation = None;
         self.writes.extend(new_writes);
-        self.round_end_time = get_time();
+        let now = get_time();
+        self.round_end_time = now;
+        self.reservation = (!self.is_empty()).then(|| {
+            let scopes = self.writes.iter().map(|(_, scope)| scope);
+            (self.table).reserve_keys(scopes, now, now + validity.min(MAX_RESERVATION_DURATION))
+        });
     }
 }

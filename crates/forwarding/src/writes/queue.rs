@@ -3,17 +3,17 @@
 //! From oldest to newest they are in `refused`, `submitted`, `confirmed`, `prepared` and `unsent`.
 
 use super::messages::{Decision, Round, WriteReply};
-use crate::{EncodedRequest, LinkError, RequestOutcome};
+use crate::{AbandonedPositions, EncodedRequest, LinkError, RequestOutcome};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
-use vecgraft_model::CommandError;
+use vecgraft_model::{CommandError, Position};
 
 /// The longest wait for a primary that accepts writes, from a write's arrival.
 pub(super) const PRIMARY_TIMEOUT: Duration = Duration::from_secs(4);
 /// A write that has waited for a primary gets some reply within this time. After 5 s redis-py would
 /// send it again.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(4500);
-/// How long decisions are valid, beyond two round trips. It doubles after each round without progress.
+/// How long other writers wait for decisions, beyond two round trips. It doubles after each round without progress.
 const MIN_VALIDITY: Duration = Duration::from_millis(10);
 const MAX_VALIDITY_FACTOR: u32 = 128;
 /// A round takes further writes up to this size. A larger round would delay its own decisions.
@@ -24,6 +24,8 @@ const MAX_UNSENT_BYTES: usize = 8 << 20;
 pub trait WriteClient {
     /// If the client has closed at least its sending side by `now`, returns a time before that.
     fn find_end_of_input(&self, now: Instant) -> Option<Instant>;
+    /// Precedes the outcome of an applied write, whose `position` is of the history of `abandoned`.
+    fn record_write(&self, position: Position, abandoned: &AbandonedPositions);
     fn send_outcome(self, outcome: RequestOutcome);
 }
 
@@ -156,12 +158,16 @@ impl<Client: WriteClient> WriteQueue<Client> {
         })
     }
 
-    pub fn handle_reply(&mut self, reply: WriteReply) -> Result<(), LinkError> {
+    /// `abandoned` is that of the routes that named the primary.
+    pub fn handle_reply(
+        &mut self,
+        reply: WriteReply,
+        abandoned: &AbandonedPositions,
+    ) -> Result<(), LinkError> {
         match reply {
             WriteReply::EndOfRound { decided_count } => self.end_round(decided_count),
-            WriteReply::Outcomes { outcomes, .. } => {
-                (outcomes.into_iter()).try_for_each(|outcome| self.handle_outcome(outcome))
-            }
+            WriteReply::Outcomes { outcomes, .. } => (outcomes.into_iter())
+                .try_for_each(|outcome| self.handle_outcome(outcome, abandoned)),
         }
     }
 
@@ -186,7 +192,11 @@ impl<Client: WriteClient> WriteQueue<Client> {
         }
     }
 
-    fn handle_outcome(&mut self, outcome: RequestOutcome) -> Result<(), LinkError> {
+    fn handle_outcome(
+        &mut self,
+        outcome: RequestOutcome,
+        abandoned: &AbandonedPositions,
+    ) -> Result<(), LinkError> {
         let mut write = self
             .submitted
             .pop_front()
@@ -201,6 +211,9 @@ impl<Client: WriteClient> WriteQueue<Client> {
             outcome => {
                 self.fail_refused_writes();
                 self.refusal = None;
+                if let (Ok(result), Some(client)) = (&outcome, &write.client) {
+                    client.record_write(result.position, abandoned);
+                }
                 write.send_outcome(outcome);
             }
         }
@@ -289,6 +302,8 @@ mod tests {
             None
         }
 
+        fn record_write(&self, _: Position, _: &AbandonedPositions) {}
+
         fn send_outcome(self, outcome: RequestOutcome) {
             panic!("a write that was never submitted got {:?}", outcome.err());
         }
@@ -305,7 +320,7 @@ mod tests {
         });
         let result = (0..20).try_for_each(|_| {
             queue.start_round(Duration::ZERO, now).unwrap();
-            queue.handle_reply(WriteReply::EndOfRound { decided_count: 0 })
+            queue.handle_reply(WriteReply::EndOfRound { decided_count: 0 }, &[])
         });
         assert!(matches!(result, Err(LinkError::LateDecisions)));
         queue.handle_link_end();

@@ -3,7 +3,10 @@
 use super::messages::WriteReply;
 use super::queue::{PRIMARY_TIMEOUT, RelayedWrite, WriteClient, WriteQueue};
 use crate::link::{IDLE_TIMEOUT, compute_size_allowance, open_link};
-use crate::{ClusterWatcher, LinkError, LinkKind, Target, WriteLinkRequest};
+use crate::{
+    AbandonedPositions, ClusterView, ClusterWatcher, LinkError, LinkKind, Routes, Target,
+    WriteLinkRequest,
+};
 use parking_lot::Mutex;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -85,8 +88,8 @@ impl<Client: WriteClient> WriteRelay<Client> {
     async fn keep_connected(&self, transport: &Transport, max_reply_bytes: usize) {
         let router_id = rand::random();
         for epoch in 1.. {
-            let primary = self.wait_for_primary(|primary| primary.is_some()).await;
-            let primary = primary.expect("the condition requires a primary");
+            let routes = (self.wait_for_routes(|routes| routes.primary.is_some())).await;
+            let primary = (routes.primary.as_ref()).expect("the condition requires a primary");
             let request = WriteLinkRequest {
                 router_id,
                 epoch,
@@ -96,9 +99,11 @@ impl<Client: WriteClient> WriteRelay<Client> {
             let kind = LinkKind::Writes(primary.identity, request);
             let connection = tokio::select! {
                 connection = open_link(transport, &primary.address, kind) => connection,
-                _ = self.wait_for_primary(|current| !is_same_leadership(current, &primary)) => continue,
+                _ = self.wait_for_routes(|routes| routes.primary.is_none() || routes.supersedes_primary(primary)) => continue,
             };
-            if let Err(error) = async { self.run_link(connection?, &primary).await }.await {
+            let abandoned = &routes.abandoned_positions;
+            if let Err(error) = async { self.run_link(connection?, primary, abandoned).await }.await
+            {
                 tracing::debug!(address = primary.address, %error, "the link for writes failed");
             }
             self.is_connected.store(false, Relaxed);
@@ -108,18 +113,10 @@ impl<Client: WriteClient> WriteRelay<Client> {
         }
     }
 
-    async fn wait_for_primary(
-        &self,
-        condition: impl Fn(Option<&Target>) -> bool,
-    ) -> Option<Target> {
+    async fn wait_for_routes(&self, condition: impl Fn(&Routes) -> bool) -> Routes {
         let mut routes = self.cluster.watch_routes();
-        let routes = routes
-            .wait_for(|routes| condition(routes.primary.as_ref()))
-            .await;
-        match routes.map(|routes| routes.primary.clone()) {
-            Ok(primary) => primary,
-            Err(_) => std::future::pending().await,
-        }
+        let routes = routes.wait_for(condition).await;
+        routes.expect("the relay keeps the watcher").clone()
     }
 
     /// Returns once the link has failed, the primary has refused a write, or another node leads.
@@ -127,6 +124,7 @@ impl<Client: WriteClient> WriteRelay<Client> {
         &self,
         connection: PeerConnection,
         primary: &Target,
+        abandoned: &AbandonedPositions,
     ) -> Result<(), LinkError> {
         let round_trip = connection.get_round_trip();
         let (mut reader, mut writer) = connection.split();
@@ -143,16 +141,8 @@ impl<Client: WriteClient> WriteRelay<Client> {
                     result => result,
                 }?;
                 reader.shrink_buffers();
-                if let WriteReply::Outcomes {
-                    outcomes,
-                    is_link_leadership: true,
-                } = &reply
-                    && let Some(result) = outcomes.iter().flatten().next_back()
-                {
-                    (self.cluster.lock_view())
-                        .record_write(primary.leadership_nonce, result.position);
-                }
-                self.queue.lock().handle_reply(reply)?;
+                record_outcomes(&mut self.cluster.lock_view(), &reply, primary, abandoned)?;
+                self.queue.lock().handle_reply(reply, abandoned)?;
                 self.queue_changed.notify_one();
             }
         };
@@ -186,16 +176,33 @@ impl<Client: WriteClient> WriteRelay<Client> {
 
     /// A primary that has only stopped reporting keeps its link, which shows whether it has failed.
     async fn wait_for_successor(&self, primary: &Target) {
-        self.wait_for_primary(|current| current.is_some() && !is_same_leadership(current, primary))
-            .await;
+        (self.wait_for_routes(|routes| routes.supersedes_primary(primary))).await;
         self.is_connected.store(false, Relaxed);
         self.queue_changed.notify_one();
         sleep(SETTLE_TIMEOUT).await;
     }
 }
 
-fn is_same_leadership(current: Option<&Target>, primary: &Target) -> bool {
-    current.is_some_and(|current| {
-        (current.identity, current.leadership_nonce) == (primary.identity, primary.leadership_nonce)
-    })
+/// Fails if `reply` acknowledges a write that `view` has abandoned since the routes of `abandoned`.
+pub(super) fn record_outcomes(
+    view: &mut ClusterView,
+    reply: &WriteReply,
+    primary: &Target,
+    abandoned: &AbandonedPositions,
+) -> Result<(), LinkError> {
+    if let WriteReply::Outcomes {
+        outcomes,
+        is_link_leadership,
+    } = reply
+        && let Some(result) = outcomes.iter().flatten().next_back()
+    {
+        let new_ranges = &view.get_abandoned_positions()[abandoned.len()..];
+        if (new_ranges.iter()).any(|range| range.start <= result.position) {
+            return Err(LinkError::AbandonedHistory);
+        }
+        if *is_link_leadership {
+            view.record_write(primary.leadership_nonce, result.position);
+        }
+    }
+    Ok(())
 }

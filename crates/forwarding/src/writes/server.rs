@@ -1,8 +1,10 @@
 //! The primary's side of the links for writes.
 
 use super::messages::{Round, WriteReply};
-use super::prepared::{PreparedWrites, SubmitCondition};
-use crate::link::CLOSE_TIMEOUT;
+use super::prepared::{ConflictCheck, PreparedWrites};
+use super::reservations::KeyReservations;
+use super::scope::WriteScope;
+use crate::link::{CLOSE_TIMEOUT, IDLE_TIMEOUT};
 use crate::{EncodedRequest, LinkError, RequestOutcome, WriteLinkRequest};
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -12,11 +14,16 @@ use std::future::poll_fn;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval};
-use vecgraft_transport::{Packed, PeerConnection, PeerWriter};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use vecgraft_transport::{Packed, PeerConnection, PeerReader, PeerWriter, TransportError};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a link that has sent all waits for its router to close. A reset could discard the last outcomes.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A frame takes further outcomes up to this size.
 const MAX_FRAME_BYTES: usize = 1 << 20;
 
@@ -28,15 +35,16 @@ pub trait WriteHost {
     /// Delays a planned handover until it is dropped.
     type Permit;
 
-    fn parse_write(&self, request: EncodedRequest) -> Self::Write;
+    fn parse_write(&self, request: EncodedRequest) -> (Self::Write, WriteScope);
     /// Waits for capacity in the write queue, and for the end of a handover.
     fn acquire_permit(&self) -> impl Future<Output = Self::Permit> + Send;
-    /// Returns `write` if `condition` selects `AskAgain`.
+    /// Must refuse `write` once [`WriteServer::is_closing`].
     fn submit_write(
         &self,
         write: Self::Write,
-        condition: SubmitCondition,
-    ) -> Result<Self::PendingWrite, Self::Write>;
+        scope: &WriteScope,
+        check: Option<ConflictCheck>,
+    ) -> Self::PendingWrite;
     /// Is called between the submissions of a round and their replies.
     fn finish_submissions(&self);
     /// Returns whether no leadership has begun in the node's history after that of the link.
@@ -47,6 +55,10 @@ pub trait WriteHost {
 pub struct WriteServer {
     /// The epoch of the latest link of each router that has an open one.
     latest_epochs: Mutex<HashMap<u64, Weak<Mutex<u64>>>>,
+    /// The node's own clients must wait for them too.
+    pub reservations: Arc<KeyReservations>,
+    closing: CancellationToken,
+    open_links: TaskTracker,
 }
 
 /// The writes that one round has submitted.
@@ -56,6 +68,12 @@ struct SubmittedRound<Host: WriteHost> {
     _permit: Option<Host::Permit>,
 }
 
+impl<Host: WriteHost> SubmittedRound<Host> {
+    fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+}
+
 impl WriteServer {
     pub async fn serve_writes<Host: WriteHost>(
         &self,
@@ -63,59 +81,89 @@ impl WriteServer {
         request: WriteLinkRequest,
         connection: PeerConnection,
     ) -> Result<Infallible, LinkError> {
-        let latest_epoch = self.register_link(request);
-        let (mut reader, writer) = connection.split();
+        let _link_token = self.open_links.token();
+        if self.is_closing() {
+            return Err(LinkError::ShuttingDown);
+        }
+        let (mut reader, mut writer) = connection.split();
         let (round_sender, round_receiver) = mpsc::channel(1);
-        let receive_rounds = async {
-            let mut prepared = PreparedWrites::new(Instant::now());
-            loop {
-                let Packed::<Round>(round) = match prepared.count_writes() {
-                    0 => reader.receive().await?,
-                    _ => reader.receive_unless_idle(CLOSE_TIMEOUT).await?,
-                };
-                reader.shrink_buffers();
-                if round.decisions.len() != prepared.count_writes() {
-                    return Err(LinkError::UnexpectedMessage);
-                }
-                let _permit = match round.decisions.is_empty() {
-                    true => None,
-                    false => Some(host.acquire_permit().await),
-                };
-                let mut writes = VecDeque::new();
-                let submit = |write, condition| {
-                    (host.submit_write(write, condition)).map(|write| writes.push_back(write))
-                };
-                let decided_count = match latest_epoch.lock() {
-                    epoch if *epoch != request.epoch => return Err(LinkError::Superseded),
-                    _epoch_guard => prepared.follow_decisions(
-                        &round.decisions,
-                        round.validity,
-                        Instant::now,
-                        submit,
-                    ),
-                };
-                if !writes.is_empty() {
-                    host.finish_submissions();
-                }
-                let new_writes = round.new_writes.into_iter();
-                prepared.end_round(
-                    new_writes.map(|write| host.parse_write(write)),
-                    Instant::now,
-                );
-                let round = SubmittedRound::<Host> {
-                    decided_count,
-                    writes,
-                    _permit,
-                };
-                assert!(
-                    round_sender.send(round).await.is_ok(),
-                    "the receiver outlives this future"
-                );
-            }
+        tokio::try_join!(
+            self.receive_rounds(host, request, &mut reader, round_sender),
+            send_replies(host, &mut writer, round_receiver),
+        )?;
+        let linger = async {
+            writer.shutdown().await?;
+            tokio::io::copy(&mut reader, &mut tokio::io::sink()).await
         };
-        tokio::select! {
-            result = receive_rounds => result,
-            result = send_replies(host, writer, round_receiver) => result,
+        if let Ok(result) = timeout(LINGER_TIMEOUT, linger).await {
+            result.map_err(TransportError::from)?;
+        }
+        Err(LinkError::ShuttingDown)
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.closing.is_cancelled()
+    }
+
+    /// Refuses further writes, and waits until each router has the outcome of all that it has confirmed.
+    ///
+    /// The primary closes a link on which it holds no write. The router closes any other after a refusal.
+    pub async fn close_links(&self) {
+        self.closing.cancel();
+        self.open_links.close();
+        if timeout(IDLE_TIMEOUT, self.open_links.wait()).await.is_err() {
+            let link_count = self.open_links.len();
+            tracing::warn!(link_count, "routers may lack the outcomes of their writes");
+        }
+    }
+
+    /// Returns once the link may close.
+    async fn receive_rounds<Host: WriteHost>(
+        &self,
+        host: &Host,
+        request: WriteLinkRequest,
+        reader: &mut PeerReader,
+        round_sender: mpsc::Sender<SubmittedRound<Host>>,
+    ) -> Result<(), LinkError> {
+        let latest_epoch = self.register_link(request);
+        let mut prepared = PreparedWrites::new(self.reservations.clone(), Instant::now());
+        loop {
+            let Packed::<Round>(round) = match prepared.is_empty() {
+                true => match self.closing.run_until_cancelled(reader.receive()).await {
+                    Some(round) => round?,
+                    None => return Ok(()),
+                },
+                false => reader.receive_unless_idle(CLOSE_TIMEOUT).await?,
+            };
+            reader.shrink_buffers();
+            let mut submitted = SubmittedRound::<Host> {
+                decided_count: 0,
+                writes: VecDeque::new(),
+                _permit: None,
+            };
+            if prepared.accept_decisions(&round, Instant::now())? {
+                // With a permit, this wait would delay a handover that the other link waits for.
+                let reservation = prepared.get_reservation();
+                let check = |now| reservation.check_earlier_reservations(now);
+                self.reservations.wait_until_unblocked(check).await;
+                submitted._permit = Some(host.acquire_permit().await);
+                match latest_epoch.lock() {
+                    epoch if *epoch != request.epoch => return Err(LinkError::Superseded),
+                    _epoch_guard => {
+                        prepared.follow_decisions(&round.decisions, |write, scope, check| {
+                            (submitted.writes).push_back(host.submit_write(write, scope, check))
+                        })
+                    }
+                }
+                submitted.decided_count = round.decisions.len();
+                host.finish_submissions();
+            }
+            let new_writes = (round.new_writes.into_iter()).map(|write| host.parse_write(write));
+            prepared.end_round(new_writes, round.validity, Instant::now);
+            assert!(
+                round_sender.send(submitted).await.is_ok(),
+                "the receiver outlives this future"
+            );
         }
     }
 
@@ -132,11 +180,12 @@ impl WriteServer {
     }
 }
 
+/// Returns once `round_receiver` has closed and every write has its outcome.
 async fn send_replies<Host: WriteHost>(
     host: &Host,
-    mut writer: PeerWriter,
+    writer: &mut PeerWriter,
     mut round_receiver: mpsc::Receiver<SubmittedRound<Host>>,
-) -> Result<Infallible, LinkError> {
+) -> Result<(), LinkError> {
     let (mut rounds, mut finished_writes) = (VecDeque::new(), Vec::new());
     let mut heartbeats = interval(HEARTBEAT_INTERVAL);
     heartbeats.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -144,9 +193,14 @@ async fn send_replies<Host: WriteHost>(
         outcomes,
         is_link_leadership: host.is_latest_leadership(),
     };
-    loop {
+    let mut has_further_rounds = true;
+    while has_further_rounds || rounds.iter().any(SubmittedRound::has_writes) {
         let reply = tokio::select! {
-            Some(round) = round_receiver.recv() => {
+            round = round_receiver.recv(), if has_further_rounds => {
+                let Some(round) = round else {
+                    has_further_rounds = false;
+                    continue;
+                };
                 let decided_count = round.decided_count;
                 rounds.push_back(round);
                 WriteReply::EndOfRound { decided_count }
@@ -162,6 +216,7 @@ async fn send_replies<Host: WriteHost>(
         writer.shrink_buffers();
         finished_writes.clear();
     }
+    Ok(())
 }
 
 /// Moves the oldest writes that have finished to `finished_writes`, and returns their outcomes.

@@ -1,17 +1,19 @@
 //! The primary's side of a link, on real sockets.
 
 use super::messages::{Decision, Round, WriteReply};
-use super::{SubmitAction, SubmitCondition, WriteHost, WriteServer};
+use super::{ConflictCheck, WriteHost, WriteScope, WriteServer};
 use crate::link::open_link;
 use crate::{
     EncodedRequest, EncodedResult, LinkError, LinkKind, NodeIdentity, RequestOutcome,
     WriteLinkRequest, accept_link,
 };
+use futures_util::FutureExt;
 use std::future::{Ready, ready};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::net::TcpListener;
+use vecgraft_model::CommandError;
 use vecgraft_transport::{Packed, PeerConnection, Transport};
 
 const IDENTITY: NodeIdentity = NodeIdentity {
@@ -24,6 +26,9 @@ const LONG_VALIDITY: Duration = Duration::from_secs(600);
 struct PrimaryModel {
     server: WriteServer,
     submitted_count: AtomicUsize,
+    /// The write queue is full while it is locked.
+    capacity: tokio::sync::Mutex<()>,
+    permit_requested: tokio::sync::Notify,
 }
 
 impl WriteHost for PrimaryModel {
@@ -31,16 +36,21 @@ impl WriteHost for PrimaryModel {
     type PendingWrite = Ready<RequestOutcome>;
     type Permit = ();
 
-    fn parse_write(&self, _: EncodedRequest) {}
+    fn parse_write(&self, _: EncodedRequest) -> ((), WriteScope) {
+        ((), create_scope())
+    }
 
-    async fn acquire_permit(&self) {}
+    async fn acquire_permit(&self) {
+        self.permit_requested.notify_one();
+        drop(self.capacity.lock().await);
+    }
 
-    fn submit_write(&self, (): (), condition: SubmitCondition) -> Result<Self::PendingWrite, ()> {
-        let SubmitAction::Submit = condition.select_action(false, Instant::now()) else {
-            return Err(());
-        };
+    fn submit_write(&self, (): (), _: &WriteScope, _: Option<ConflictCheck>) -> Self::PendingWrite {
+        if self.server.is_closing() {
+            return ready(Err(CommandError::ReadOnly(String::new())));
+        }
         self.submitted_count.fetch_add(1, Relaxed);
-        Ok(ready(Ok(EncodedResult::default())))
+        ready(Ok(EncodedResult::default()))
     }
 
     fn finish_submissions(&self) {}
@@ -48,6 +58,10 @@ impl WriteHost for PrimaryModel {
     fn is_latest_leadership(&self) -> bool {
         true
     }
+}
+
+fn create_scope() -> WriteScope {
+    WriteScope::KeyHashes(vec![1])
 }
 
 async fn start_primary() -> (Arc<PrimaryModel>, String) {
@@ -79,7 +93,7 @@ async fn start_primary() -> (Arc<PrimaryModel>, String) {
     result
 }
 
-/// Opens a link on which the primary holds one write.
+/// Opens a link on which the primary holds one write, whose reservation has expired.
 async fn prepare_write(
     address: &str,
     identity: NodeIdentity,
@@ -95,7 +109,7 @@ async fn prepare_write(
     let mut link = open_link(&Transport::new(None, None), address, kind).await?;
     let round = Round {
         decisions: Vec::new(),
-        validity: LONG_VALIDITY,
+        validity: Duration::ZERO,
         new_writes: vec![EncodedRequest::default()],
     };
     run_round(&mut link, round).await?;
@@ -121,15 +135,52 @@ async fn run_round(link: &mut PeerConnection, round: Round) -> Result<usize, Lin
 }
 
 #[tokio::test]
-async fn ignore_a_confirmation_on_a_replaced_link_or_after_its_validity() {
+async fn ignore_a_confirmation_on_a_replaced_link_or_after_a_later_write_of_its_key() {
     let (primary, address) = start_primary().await;
     let mut old_link = prepare_write(&address, IDENTITY, 1).await.unwrap();
     let mut link = prepare_write(&address, IDENTITY, 2).await.unwrap();
     assert!(confirm_write(&mut old_link, LONG_VALIDITY).await.is_err());
-    assert_eq!(confirm_write(&mut link, Duration::ZERO).await.unwrap(), 0);
+    (primary.server.reservations)
+        .wait_for_keys(&create_scope(), Instant::now())
+        .await;
+    assert_eq!(confirm_write(&mut link, LONG_VALIDITY).await.unwrap(), 0);
     assert_eq!(primary.submitted_count.load(Relaxed), 0);
     assert_eq!(confirm_write(&mut link, LONG_VALIDITY).await.unwrap(), 1);
     assert_eq!(primary.submitted_count.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn keep_a_confirmed_write_ahead_of_later_ones_while_the_write_queue_is_full() {
+    let (primary, address) = start_primary().await;
+    let mut link = prepare_write(&address, IDENTITY, 1).await.unwrap();
+    let full_queue = primary.capacity.lock().await;
+    let free_capacity = async {
+        primary.permit_requested.notified().await;
+        let (reservations, scope) = (&primary.server.reservations, create_scope());
+        let mut later_write = Box::pin(reservations.wait_for_keys(&scope, Instant::now()));
+        assert!((&mut later_write).now_or_never().is_none());
+        drop(full_queue);
+        later_write.await;
+        assert_eq!(primary.submitted_count.load(Relaxed), 1);
+    };
+    let (decided_count, ()) = tokio::join!(confirm_write(&mut link, Duration::ZERO), free_capacity);
+    assert_eq!(decided_count.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn refuse_a_held_write_before_closing_its_link_at_a_shutdown() {
+    let (primary, address) = start_primary().await;
+    let mut link = prepare_write(&address, IDENTITY, 1).await.unwrap();
+    let mut closing = Box::pin(primary.server.close_links());
+    assert!((&mut closing).now_or_never().is_none());
+    assert_eq!(confirm_write(&mut link, LONG_VALIDITY).await.unwrap(), 1);
+    let mut all_outcomes = Vec::new();
+    while let Ok(Packed(WriteReply::Outcomes { outcomes, .. })) = link.receive().await {
+        all_outcomes.extend(outcomes);
+    }
+    assert_eq!(all_outcomes, [Err(CommandError::ReadOnly(String::new()))]);
+    drop(link);
+    closing.await;
 }
 
 #[tokio::test]

@@ -1,16 +1,18 @@
 //! Runs a router's queue against a primary under delays, refusals, lost links and closing clients.
 
 use super::messages::{Round, WriteReply};
-use super::prepared::{PreparedWrites, SubmitAction};
+use super::prepared::PreparedWrites;
 use super::queue::{RelayedWrite, WriteClient, WriteQueue};
-use crate::{EncodedRequest, EncodedResult, RequestOutcome};
+use super::{KeyReservations, WriteScope};
+use crate::{AbandonedPositions, EncodedRequest, EncodedResult, RequestOutcome};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
-use vecgraft_model::CommandError;
+use vecgraft_model::{CommandError, Position};
 
 #[derive(Default)]
 struct ClientModel {
@@ -25,6 +27,8 @@ impl WriteClient for SharedClient {
         self.borrow().has_closed.then_some(now)
     }
 
+    fn record_write(&self, _: Position, _: &AbandonedPositions) {}
+
     fn send_outcome(self, outcome: RequestOutcome) {
         assert_eq!(self.borrow_mut().outcome.replace(outcome), None);
     }
@@ -38,7 +42,10 @@ struct World {
     round: Option<Round>,
     replies: VecDeque<WriteReply>,
     prepared: PreparedWrites<usize>,
+    reservations: Arc<KeyReservations>,
     accepts_writes: bool,
+    /// When a write of another connection arrived, if it has yet to be submitted.
+    foreign_arrival_time: Option<Instant>,
     /// When another connection has last written the key that all writes share.
     foreign_write_time: Option<Instant>,
     applied_writes: Vec<usize>,
@@ -46,14 +53,16 @@ struct World {
 
 impl World {
     fn new() -> Self {
-        let now = Instant::now();
+        let (now, reservations) = (Instant::now(), Arc::<KeyReservations>::default());
         Self {
             now,
             clients: Vec::new(),
             queue: WriteQueue::new(),
             round: None,
             replies: VecDeque::new(),
-            prepared: PreparedWrites::new(now),
+            prepared: PreparedWrites::new(reservations.clone(), now),
+            reservations,
+            foreign_arrival_time: None,
             accepts_writes: true,
             foreign_write_time: None,
             applied_writes: Vec::new(),
@@ -63,6 +72,23 @@ impl World {
     fn advance_time(&mut self, duration_ms: u64) {
         self.now += Duration::from_millis(duration_ms);
         self.queue.expire_writes(self.now);
+        self.resume_foreign_write();
+    }
+
+    fn send_foreign_write(&mut self) {
+        self.foreign_arrival_time.get_or_insert(self.now);
+        self.resume_foreign_write();
+    }
+
+    fn resume_foreign_write(&mut self) {
+        let may_submit = |arrival_time: &mut Instant| {
+            let result =
+                (self.reservations).check_write(&WriteScope::AllKeys, *arrival_time, self.now);
+            result.is_ok()
+        };
+        if self.foreign_arrival_time.take_if(may_submit).is_some() {
+            self.foreign_write_time = Some(self.now);
+        }
     }
 
     fn submit_write(&mut self) -> SharedClient {
@@ -82,7 +108,7 @@ impl World {
 
     fn run_router(&mut self) {
         while let Some(reply) = self.replies.pop_front() {
-            self.queue.handle_reply(reply).unwrap();
+            self.queue.handle_reply(reply, &[]).unwrap();
         }
         if self.queue.has_refused_writes() && self.queue.is_settled() {
             self.end_link();
@@ -96,26 +122,25 @@ impl World {
             return;
         };
         let (now, mut outcomes) = (self.now, Vec::new());
-        let decided_count = (self.prepared).follow_decisions(
-            &round.decisions,
-            round.validity,
-            || now,
-            |index, condition| {
-                let has_conflict = self.foreign_write_time >= Some(condition.conflict_start);
-                outcomes.push(match condition.select_action(has_conflict, now) {
+        let mut decided_count = 0;
+        if self.prepared.accept_decisions(&round, now).unwrap() {
+            decided_count = round.decisions.len();
+            (self.prepared).follow_decisions(&round.decisions, |index, _, check| {
+                outcomes.push(match check {
                     _ if !self.accepts_writes => Err(CommandError::ReadOnly(String::new())),
-                    SubmitAction::AskAgain => return Err(index),
-                    SubmitAction::Refuse(error) => Err(error),
-                    SubmitAction::Submit => {
+                    Some(check) if self.foreign_write_time >= Some(check.conflict_start) => {
+                        Err(CommandError::Invalid(String::new()))
+                    }
+                    _ => {
                         self.applied_writes.push(index);
                         Ok(EncodedResult::default())
                     }
                 });
-                Ok(())
-            },
-        );
-        let indexes = round.new_writes.iter().map(|write| write.commands[0].len());
-        self.prepared.end_round(indexes, || now);
+            });
+        }
+        let writes =
+            (round.new_writes.iter()).map(|write| (write.commands[0].len(), WriteScope::AllKeys));
+        self.prepared.end_round(writes, round.validity, || now);
         (self.replies).extend([
             WriteReply::EndOfRound { decided_count },
             WriteReply::Outcomes {
@@ -137,7 +162,7 @@ impl World {
         self.queue.handle_link_end();
         self.queue.record_outage(self.now);
         (self.round, self.replies) = Default::default();
-        self.prepared = PreparedWrites::new(self.now);
+        self.prepared = PreparedWrites::new(self.reservations.clone(), self.now);
     }
 }
 
@@ -153,7 +178,7 @@ fn apply_each_write_in_order_at_most_once_and_as_its_client_was_told() {
                 20..35 => world.run_router(),
                 35..50 => {
                     if let Some(reply) = world.replies.pop_front() {
-                        world.queue.handle_reply(reply).unwrap();
+                        world.queue.handle_reply(reply, &[]).unwrap();
                     }
                     world.round = world
                         .round
@@ -164,7 +189,7 @@ fn apply_each_write_in_order_at_most_once_and_as_its_client_was_told() {
                 85 => world.advance_time(random.random_range(0..5000)),
                 86..88 => world.end_link(),
                 88..94 => world.accepts_writes = random.random_bool(0.7),
-                94..97 => world.foreign_write_time = Some(world.now),
+                94..97 => world.send_foreign_write(),
                 _ => world.clients.last().unwrap().borrow_mut().has_closed = true,
             }
         }
@@ -195,30 +220,50 @@ fn apply_each_write_in_order_at_most_once_and_as_its_client_was_told() {
 }
 
 #[test]
-fn refuse_a_confirmed_write_that_its_client_has_overtaken() {
-    for delay_ms in [1, 2000] {
+fn order_or_refuse_a_confirmed_write_that_its_client_has_overtaken() {
+    for (delay_ms, is_applied) in [(1, true), (2000, false)] {
         let mut world = World::new();
         let client = world.submit_write();
         world.run_rounds(1);
         world.run_router();
         world.advance_time(delay_ms);
-        (client.borrow_mut().has_closed, world.foreign_write_time) = (true, Some(world.now));
+        client.borrow_mut().has_closed = true;
+        world.send_foreign_write();
+        assert_eq!(world.foreign_write_time.is_none(), is_applied);
         world.run_rounds(4);
-        assert!(matches!(
-            client.take().outcome,
-            Some(Err(CommandError::Invalid(_)))
-        ));
-        assert!(world.applied_writes.is_empty());
+        assert!(world.foreign_write_time.is_some());
+        assert_eq!(world.applied_writes.len(), usize::from(is_applied));
+        match client.take().outcome.unwrap() {
+            Ok(_) => assert!(is_applied),
+            Err(error) => assert!(!is_applied && matches!(error, CommandError::Invalid(_))),
+        }
     }
 }
 
 #[test]
 fn write_a_key_that_others_write_in_every_round_trip() {
+    // A round trip that exceeds the measured one takes further rounds.
+    for (round_trip_ms, round_count) in [(1, 2), (100, 7)] {
+        let mut world = World::new();
+        world.submit_write();
+        for _ in 0..round_count {
+            world.run_rounds(1);
+            world.send_foreign_write();
+            world.advance_time(round_trip_ms);
+        }
+        assert_eq!(world.applied_writes, [0]);
+    }
+}
+
+#[test]
+fn ignore_a_confirmation_that_arrives_after_its_router_has_given_up() {
     let mut world = World::new();
     world.submit_write();
-    world.foreign_write_time = Some(world.now + Duration::from_secs(1));
-    world.run_rounds(3);
-    assert_eq!(world.applied_writes, [0]);
+    world.run_rounds(1);
+    world.run_router();
+    world.advance_time(3100);
+    world.run_primary();
+    assert!(world.applied_writes.is_empty());
 }
 
 #[test]

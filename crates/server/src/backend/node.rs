@@ -58,8 +58,12 @@ impl Backend for Arc<Node> {
     ) -> Result<Result<(), CommandError>, CloseReason> {
         let result = reads::wait_for_position(server, requester, request.min_position).await?;
         if result.is_ok() {
-            let capacity = server.node.wait_for_write_capacity();
-            requester.wait_for(WaitReason::Other, capacity).await?;
+            let reservations = &server.forwarding.write_server.reservations;
+            let turn = async {
+                (reservations.wait_for_keys(&request.scope, request.arrival_bound)).await;
+                server.node.wait_for_write_capacity().await;
+            };
+            requester.wait_for(WaitReason::Other, turn).await?;
         }
         Ok(result)
     }

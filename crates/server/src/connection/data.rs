@@ -4,6 +4,7 @@ use super::Connection;
 use crate::backend::Backend;
 use crate::reply_shape::ReplyShape;
 use crate::requester::{CloseReason, EncodedCommands, ReadRequest, WriteRequest};
+use crate::write_order::WriteScope;
 use bytes::Bytes;
 use vecgraft_model::{DataCommand, Position, ReadCommand, Transaction};
 
@@ -90,10 +91,12 @@ impl<B: Backend> Connection<B> {
         shape: ReplyShape,
     ) -> Result<(), CloseReason> {
         let request = WriteRequest {
+            scope: WriteScope::from_transaction(&transaction),
             transaction,
             encoded,
             byte_count,
             min_position,
+            arrival_bound: self.input_time,
             version: self.channel.replies.version,
             conflict_start: self.channel.machine.get_conflict_start(),
         };

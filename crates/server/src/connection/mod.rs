@@ -1,7 +1,8 @@
 //! One client connection: reads requests, dispatches them and replies in order.
 //!
 //! Invariants: writes are submitted without waiting for their results. Any other command that looks
-//! at the node first waits for the connection's earlier writes, and so sees them.
+//! at the node first waits for the connection's earlier writes, and so sees them. The backend may defer
+//! the replies to reads, so any request that does not reach it as a read first flushes those.
 
 mod authorization;
 mod channel;
@@ -56,6 +57,8 @@ struct Connection<B: Backend> {
     request_parser: RequestParser,
     command_parser: CommandParser,
     arguments: Vec<Bytes>,
+    /// Follows the arrival of all input in the parser's buffer.
+    input_time: Instant,
     /// A request was parsed and has no reply in the queue yet.
     is_request_unanswered: bool,
     /// Set between `MULTI` and `EXEC`.
@@ -115,6 +118,7 @@ impl<B: Backend> Connection<B> {
             request_parser: RequestParser::default(),
             command_parser: CommandParser::default(),
             arguments: Vec::new(),
+            input_time: Instant::now(),
             is_request_unanswered: false,
             transaction: None,
             subscriptions: None,
@@ -185,11 +189,13 @@ impl<B: Backend> Connection<B> {
     async fn serve_requests(&mut self) -> Result<usize, CloseReason> {
         loop {
             self.wait_for_input().await?;
+            self.input_time = Instant::now();
             while let Err(reason) = self.execute_buffered_requests().await {
                 if matches!(reason, CloseReason::Protocol(_)) {
                     self.flush_reads().await?;
                 }
                 Box::pin(self.refuse_oversized_request(reason)).await?;
+                self.input_time = Instant::now();
             }
             let loop_index = self.channel.get_client().get_loop_index();
             if loop_index != self.channel.loop_index {
@@ -311,13 +317,11 @@ impl<B: Backend> Connection<B> {
     async fn execute_request(&mut self) -> Result<(), CloseReason> {
         let request = self.command_parser.parse_command(&self.arguments);
         let encoded = self.request_parser.take_encoded_request();
-        if !matches!(
-            request,
-            Ok(Request {
-                command: Command::Data(DataCommand::Read(_)),
-                ..
-            })
-        ) {
+        let refusal = (self.find_role_refusal(&request))
+            .or_else(|| self.find_refusal(&request).map(String::from));
+        let is_read = (request.as_ref())
+            .is_ok_and(|request| matches!(request.command, Command::Data(DataCommand::Read(_))));
+        if !is_read || refusal.is_some() {
             self.flush_reads().await?;
         }
         if request.is_err() && is_http_request(&self.arguments) {
@@ -330,9 +334,7 @@ impl<B: Backend> Connection<B> {
         }
         self.arguments.clear();
         self.arguments.shrink_to(RETAINED_ARGUMENT_COUNT);
-        if let Some(refusal) = (self.find_role_refusal(&request))
-            .or_else(|| self.find_refusal(&request).map(String::from))
-        {
+        if let Some(refusal) = refusal {
             self.refuse_request(&request, refusal);
             return Ok(());
         }

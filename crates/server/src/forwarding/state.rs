@@ -28,7 +28,7 @@ pub struct Forwarding {
     pub polling_routers: RouterList,
     pub(super) is_voter: AtomicBool,
     pub(super) accepted_link_count: AtomicUsize,
-    pub(super) write_server: WriteServer,
+    pub write_server: WriteServer,
 }
 
 impl Forwarding {

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Instant;
 use vecgraft_cluster::PendingWrite;
 use vecgraft_forwarding::{
-    EncodedRequest, RequestOutcome, SubmitAction, SubmitCondition, WriteHost, WriteLinkRequest,
+    ConflictCheck, EncodedRequest, RequestOutcome, WriteHost, WriteLinkRequest,
 };
 use vecgraft_model::{CommandError, DataCommand, Transaction};
 use vecgraft_protocol::RespVersion;
@@ -28,7 +28,6 @@ pub(super) struct LinkWriter<'a> {
 
 pub(super) struct ParsedWrite {
     transaction: Transaction,
-    scope: WriteScope,
     byte_count: usize,
     version: RespVersion,
 }
@@ -66,18 +65,16 @@ impl WriteHost for LinkWriter<'_> {
     type PendingWrite = PendingLinkWrite;
     type Permit = WritePermit;
 
-    fn parse_write(&self, request: EncodedRequest) -> Self::Write {
-        let transaction: Transaction = request
-            .commands
-            .iter()
-            .map(parse_command)
-            .collect::<Result<_, _>>()?;
-        Ok(ParsedWrite {
-            scope: WriteScope::from_transaction(&transaction),
+    fn parse_write(&self, request: EncodedRequest) -> (Self::Write, WriteScope) {
+        let transaction: Result<Transaction, _> =
+            request.commands.iter().map(parse_command).collect();
+        let scope = WriteScope::from_transaction(transaction.as_deref().unwrap_or_default());
+        let write = transaction.map(|transaction| ParsedWrite {
             byte_count: request.count_bytes() + transaction.len() * size_of::<DataCommand>(),
             version: get_resp_version(&request),
             transaction,
-        })
+        });
+        (write, scope)
     }
 
     async fn acquire_permit(&self) -> WritePermit {
@@ -88,30 +85,33 @@ impl WriteHost for LinkWriter<'_> {
     fn submit_write(
         &self,
         write: Self::Write,
-        condition: SubmitCondition,
-    ) -> Result<PendingLinkWrite, Self::Write> {
+        scope: &WriteScope,
+        check: Option<ConflictCheck>,
+    ) -> PendingLinkWrite {
+        let accepts_writes = self.server.node.is_leading(self.request.leadership_nonce)
+            && !self.server.forwarding.write_server.is_closing();
         let write = match write {
-            Ok(write) if self.server.node.is_leading(self.request.leadership_nonce) => write,
+            Ok(write) if accepts_writes => write,
             Ok(_) => {
-                return Ok(
-                    self.refuse_write(CommandError::ReadOnly("the leadership has ended".into()))
-                );
+                return self
+                    .refuse_write(CommandError::ReadOnly("the leadership has ended".into()));
             }
-            Err(error) => return Ok(self.refuse_write(error)),
+            Err(error) => return self.refuse_write(error),
         };
         let mut recent_writes = self.server.recent_writes.lock();
-        let (start_time, now) = (condition.conflict_start, Instant::now());
-        let has_conflict = recent_writes.has_conflict(&write.scope, self.writer_id, start_time)
-            || recent_writes.has_purged_write(self.writer_id, condition.open_time);
-        match condition.select_action(has_conflict, now) {
-            SubmitAction::AskAgain => Err(Ok(write)),
-            SubmitAction::Refuse(error) => Ok(self.refuse_write(error)),
-            SubmitAction::Submit => {
-                recent_writes.record_write(&write.scope, self.writer_id, now);
-                let pending = self.server.node.submit(write.transaction, write.byte_count);
-                Ok(self.wrap_write(pending, write.version))
-            }
+        if let Some(check) = check
+            && (recent_writes.has_conflict(scope, self.writer_id, check.conflict_start)
+                || recent_writes.has_purged_write(self.writer_id, check.open_time))
+        {
+            return self.refuse_write(CommandError::Invalid(
+                "not applied: the input of this connection has ended, and another connection has \
+                 written the same key while this write waited"
+                    .into(),
+            ));
         }
+        recent_writes.record_write(scope, self.writer_id, Instant::now());
+        let pending = self.server.node.submit(write.transaction, write.byte_count);
+        self.wrap_write(pending, write.version)
     }
 
     fn finish_submissions(&self) {

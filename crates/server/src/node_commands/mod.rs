@@ -79,8 +79,7 @@ pub async fn execute_node_command(
         NodeCommand::Failover { target } => {
             // Like `CLIENT KILL`, the demotion spares the connection that causes it.
             client.expects_primary.store(false, Relaxed);
-            let _pause = server.pause_writes().await;
-            node.fail_over(target).await?;
+            server.run_handover(node.fail_over(target)).await?;
             sentinel::check_demotion(server);
             Reply::OK
         }
@@ -98,12 +97,13 @@ pub async fn execute_node_command(
         ),
         NodeCommand::AddVoter(address) => node.add_voter(address).await.map(|()| Reply::OK)?,
         NodeCommand::RemoveVoters(addresses) => {
-            let mut _pause = None;
             if addresses.contains(&node.get_status().address) {
                 client.expects_primary.store(false, Relaxed);
-                _pause = Some(server.pause_writes().await);
+                server.run_handover(node.remove_voters(addresses)).await?;
+            } else {
+                node.remove_voters(addresses).await?;
             }
-            node.remove_voters(addresses).await.map(|()| Reply::OK)?
+            Reply::OK
         }
         NodeCommand::Backup { name } => {
             let (directory, position) = node.write_backup(&name).await?;

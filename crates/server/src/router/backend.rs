@@ -8,7 +8,7 @@ use super::writes::{ClientInput, RoutedWrite, submit_write};
 use crate::backend::Backend;
 use crate::clients::Client;
 use crate::node_commands::NodeReply;
-use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason, WriteRequest};
+use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason, WriteRequest, has_reads};
 use crate::sentinel::SentinelEvent;
 use crate::server::Server;
 use crate::write_order::RecentWrites;
@@ -57,6 +57,11 @@ impl Backend for Router {
         request: &WriteRequest,
     ) -> Result<Result<(), CommandError>, CloseReason> {
         let arrival_time = *session.write_arrival_time.insert(Instant::now());
+        if has_reads(&request.transaction)
+            && let Err(error) = (session.reads).check_history(server, requester.get_loop_index())
+        {
+            return Ok(Err(error));
+        }
         if let Some(position @ Position(1..)) = request.min_position {
             let wait = Box::pin(wait_for_position(
                 server,
@@ -89,29 +94,33 @@ impl Backend for Router {
             .write_arrival_time
             .take()
             .expect("prepare_write precedes submit_write");
-        let input = session
-            .input
-            .get_or_insert_with(|| ClientInput::new(client.clone(), request.conflict_start));
+        let input = session.input.get_or_insert_with(|| {
+            let positions = session.reads.positions.clone();
+            ClientInput::new(client.clone(), request.conflict_start, positions)
+        });
         submit_write(&server.node.writes, input.clone(), &request, arrival_time)
     }
 
     async fn execute_node_command(
         server: &Arc<Server<Self>>,
-        _session: &mut RouterSession,
+        session: &mut RouterSession,
         requester: &mut impl Requester,
         _client_id: u64,
         command: NodeCommand,
         _encoded: Bytes,
     ) -> Result<Result<NodeReply, CommandError>, CloseReason> {
-        let written_position = requester.get_written_position();
-        server.node.record_position(written_position);
+        (server.node).record_position(requester.get_written_position());
         match command {
             NodeCommand::Wait {
                 replica_count,
                 timeout,
             } => {
-                let wait =
-                    wait_for_replicas(&server.node, written_position, replica_count, timeout);
+                let wait = wait_for_replicas(
+                    &server.node,
+                    &session.reads.positions,
+                    replica_count,
+                    timeout,
+                );
                 requester.wait_for(WaitReason::Blocked, wait).await.map(Ok)
             }
             NodeCommand::Info { sections } => {

@@ -4,8 +4,10 @@ use super::state::Router;
 use crate::http::StatusPages;
 use crate::node_commands::{NodeReply, list_modules, process};
 use crate::server::Server;
+use parking_lot::Mutex;
 use std::time::{Duration, Instant};
-use vecgraft_model::{CommandError, Position, Reply};
+use vecgraft_forwarding::ConnectionPositions;
+use vecgraft_model::{CommandError, Reply};
 use vecgraft_protocol::{NodeCommand, build_text};
 
 const REPLICA_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -45,16 +47,23 @@ pub(super) fn execute_router_command(
     }))
 }
 
-/// Executes `WAIT` for the write at `position`.
+/// Executes `WAIT` for the connection of `positions`.
 pub(super) async fn wait_for_replicas(
     router: &Router,
-    position: Position,
+    positions: &Mutex<ConnectionPositions>,
     replica_count: usize,
     timeout: Option<Duration>,
 ) -> NodeReply {
     let start_time = Instant::now();
     loop {
-        let count = router.cluster.lock_view().count_replicas(position);
+        let count = {
+            let (view, mut positions) = (router.cluster.lock_view(), positions.lock());
+            positions.follow_history(view.get_abandoned_positions());
+            (positions.get_written_position()).map(|position| view.count_replicas(position))
+        };
+        let Some(count) = count else {
+            return NodeReply::Value(Reply::Integer(0));
+        };
         if count >= replica_count || timeout.is_some_and(|timeout| start_time.elapsed() >= timeout)
         {
             return NodeReply::Value(Reply::Integer(count as i64));

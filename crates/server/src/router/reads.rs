@@ -10,8 +10,12 @@ use crate::reply_shape::describe_unfitting_reply;
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
 use crate::server::Server;
 use bytes::Bytes;
+use parking_lot::Mutex;
+use std::sync::Arc;
 use std::time::Instant;
-use vecgraft_forwarding::{BatchEnd, BatchReply, ForwardedRead, ReadBatch, RequestOutcome};
+use vecgraft_forwarding::{
+    BatchEnd, BatchReply, ConnectionPositions, ForwardedRead, ReadBatch, RequestOutcome,
+};
 use vecgraft_model::{CommandError, Position};
 use vecgraft_protocol::RespVersion;
 
@@ -21,7 +25,8 @@ const REPLY_GROWTH_DIVISOR: usize = 16;
 #[derive(Default)]
 pub(super) struct RoutedReads {
     deferred: DeferredReads,
-    position: Position,
+    /// The relay adds those of the connection's writes.
+    pub positions: Arc<Mutex<ConnectionPositions>>,
 }
 
 impl RoutedReads {
@@ -49,16 +54,32 @@ impl RoutedReads {
         Ok(())
     }
 
+    /// Returns the least position of the next read, or the error that is its reply.
+    pub fn check_history(
+        &self,
+        server: &Server<Router>,
+        loop_index: usize,
+    ) -> Result<Position, CommandError> {
+        let mut positions = self.positions.lock();
+        (server.forwarding.event_loops[loop_index].links).update_positions(&mut positions);
+        (positions.take_abandonment_error()).map_or(Ok(positions.get_position()), Err)
+    }
+
     /// Answers at least one read. If its reply has to wait for memory, it runs again afterwards.
     async fn answer_first_reads(
         &mut self,
         server: &Server<Router>,
         requester: &mut impl Requester,
     ) -> Result<(), CloseReason> {
-        self.position = self.position.max(requester.get_written_position());
+        let position = match self.check_history(server, requester.get_loop_index()) {
+            Ok(position) => position,
+            Err(error) => {
+                self.refuse_first_read(server, requester, error, Instant::now());
+                return Ok(());
+            }
+        };
         let Some((mut batch, tickets)) =
-            self.deferred
-                .admit_batch(&server.admission, requester, self.position)
+            (self.deferred).admit_batch(&server.admission, requester, position)
         else {
             return Ok(());
         };
@@ -69,7 +90,7 @@ impl RoutedReads {
                 && let Some(Ok(result)) = reply.outcomes.first()
             {
                 // The connection goes on in the new history.
-                self.position = result.position;
+                self.positions.lock().record_read(result.position);
                 reply.outcomes[0] = Err(error);
             }
             let result = match reply.end {
@@ -79,8 +100,7 @@ impl RoutedReads {
             let Err(reply_bytes) = result else { break };
             if !requester.reserve_reply(reply_bytes).await? {
                 let error = CommandError::OutOfMemory(describe_unfitting_reply(reply_bytes));
-                (self.write_replies(server, requester, vec![Err(error)], start_time, true))
-                    .expect("an error needs no room");
+                self.refuse_first_read(server, requester, error, start_time);
                 break;
             }
             is_reserved = true;
@@ -88,8 +108,19 @@ impl RoutedReads {
             batch.reads = batch.reads[..1].into();
         }
         tickets.into_iter().for_each(Ticket::finish);
-        server.node.record_position(self.position);
+        (server.node).record_position(self.positions.lock().get_position());
         requester.finish_deferred_reply().await
+    }
+
+    fn refuse_first_read(
+        &mut self,
+        server: &Server<Router>,
+        requester: &mut impl Requester,
+        error: CommandError,
+        start_time: Instant,
+    ) {
+        (self.write_replies(server, requester, vec![Err(error)], start_time, true))
+            .expect("an error needs no room");
     }
 
     /// Writes the replies that fit the client memory. Fails with the size of the first if none does.
@@ -110,7 +141,7 @@ impl RoutedReads {
                 Err(reply_bytes) if index == 0 => return Err(reply_bytes),
                 Err(_) => break,
             };
-            self.position = self.position.max(position);
+            self.positions.lock().record_read(position);
             let kind =
                 (request.get_single_search()).map_or(CommandKind::Read, |_| CommandKind::Search);
             latencies[kind as usize].record_latency(latency);

@@ -12,8 +12,10 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
 use tokio::sync::oneshot;
-use vecgraft_forwarding::{RelayedWrite, RequestOutcome, WriteClient, WriteRelay};
-use vecgraft_model::{CommandError, TransactionResult};
+use vecgraft_forwarding::{
+    AbandonedPositions, ConnectionPositions, RelayedWrite, RequestOutcome, WriteClient, WriteRelay,
+};
+use vecgraft_model::{CommandError, Position, TransactionResult};
 use vecgraft_store::ReplyCharge;
 
 type WriteResult = Result<TransactionResult, CommandError>;
@@ -22,12 +24,21 @@ pub(super) struct ClientInput {
     client: Arc<Client>,
     /// The input had not ended by this time.
     open_time: Mutex<Instant>,
+    positions: Arc<Mutex<ConnectionPositions>>,
 }
 
 impl ClientInput {
-    pub fn new(client: Arc<Client>, open_time: Instant) -> Arc<Self> {
+    pub fn new(
+        client: Arc<Client>,
+        open_time: Instant,
+        positions: Arc<Mutex<ConnectionPositions>>,
+    ) -> Arc<Self> {
         let open_time = Mutex::new(open_time);
-        Arc::new(Self { client, open_time })
+        Arc::new(Self {
+            client,
+            open_time,
+            positions,
+        })
     }
 }
 
@@ -45,6 +56,12 @@ impl WriteClient for WaitingClient {
         }
         *open_time = now;
         None
+    }
+
+    fn record_write(&self, position: Position, abandoned: &AbandonedPositions) {
+        let mut positions = self.input.positions.lock();
+        positions.follow_history(abandoned);
+        positions.record_write(position);
     }
 
     fn send_outcome(self, outcome: RequestOutcome) {

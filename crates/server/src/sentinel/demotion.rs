@@ -62,6 +62,6 @@ pub fn is_writing_to_former_primary(server: &Server, client: &Client) -> bool {
         && server.node.get_status().role != NodeRole::Primary
 }
 
-fn has_other_primary(status: &NodeStatus) -> bool {
+pub fn has_other_primary(status: &NodeStatus) -> bool {
     (status.primary_address.as_ref()).is_some_and(|address| *address != status.address)
 }

@@ -5,7 +5,9 @@
 mod demotion;
 mod events;
 
-pub use demotion::{Demotion, check_demotion, is_writing_to_former_primary, record_role_reply};
+pub use demotion::{
+    Demotion, check_demotion, has_other_primary, is_writing_to_former_primary, record_role_reply,
+};
 pub use events::{SentinelEvent, SentinelEvents, publish_events, subscribe_to_events};
 
 use crate::server::Server;

@@ -4,8 +4,7 @@
 
 mod accept_order;
 mod recent_writes;
-mod scope;
 
 pub use accept_order::AcceptOrder;
 pub use recent_writes::RecentWrites;
-pub use scope::WriteScope;
+pub use vecgraft_forwarding::WriteScope;

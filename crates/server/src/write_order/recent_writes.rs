@@ -2,7 +2,7 @@
 //!
 //! Invariant: a purged write stays visible to `has_purged_write`, so no conflict is missed.
 
-use super::scope::WriteScope;
+use super::WriteScope;
 use std::collections::HashMap;
 use std::time::Instant;
 

@@ -7,15 +7,14 @@ use crate::connection::reply_queue::{MIN_WAITING_RESULT_BYTES, ReplyQueue, Write
 use crate::connection::socket::{get_tcp_stream, read_socket_status};
 use crate::metrics::CommandKind;
 use crate::reply_shape::ReplyShape;
-use crate::requester::{CloseReason, Requester, WaitReason, WriteRequest};
+use crate::requester::{CloseReason, Requester, WaitReason, WriteRequest, has_reads};
 use crate::server::Server;
-use crate::write_order::WriteScope;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Instant;
-use vecgraft_model::{CommandError, DataCommand};
+use vecgraft_model::CommandError;
 
 impl<B: Backend> Channel<B> {
     /// Makes the result of `request` the reply to the current request, without waiting for it.
@@ -28,8 +27,7 @@ impl<B: Backend> Channel<B> {
     ) -> Result<(), CloseReason> {
         let size = WriteSize {
             request_bytes: request.byte_count,
-            has_reads: (request.transaction.iter())
-                .any(|command| matches!(command, DataCommand::Read(_))),
+            has_reads: has_reads(&request.transaction),
         };
         if size.has_reads {
             // Unread replies take up to half of the budget.
@@ -112,7 +110,6 @@ impl<B: Backend> Channel<B> {
         session: &mut B::Session,
         request: WriteRequest,
     ) -> Result<B::PendingWrite, CloseReason> {
-        let scope = WriteScope::from_transaction(&request.transaction);
         if B::WATCHES_CLIENT_INPUT {
             self.registration
                 .share_socket(get_tcp_stream(&mut self.socket))?;
@@ -133,10 +130,12 @@ impl<B: Backend> Channel<B> {
                 if let Err(error) = B::record_unknown_writes(server, &mut writes) {
                     return Ok(B::PendingWrite::from_error(error));
                 }
-                match self
-                    .machine
-                    .decide_write(&mut writes, &scope, Instant::now(), read_status)?
-                {
+                match self.machine.decide_write(
+                    &mut writes,
+                    &request.scope,
+                    Instant::now(),
+                    read_status,
+                )? {
                     WriteDecision::Submit => {
                         if B::WATCHES_CLIENT_INPUT && self.machine.has_input_ended() {
                             self.registration.record_end_of_input();

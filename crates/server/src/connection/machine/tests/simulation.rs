@@ -12,7 +12,7 @@ use vecgraft_model::CommandError;
 
 const REQUEST_BYTES: usize = 1000;
 const CHUNK_BYTES: usize = 16 << 10;
-/// The longest wait of `Server::pause_writes`.
+/// The longest wait of `WriteGate::pause_writes`.
 const HANDOVER_TIMEOUT_MS: u64 = 4000;
 
 #[derive(Clone, Copy, Debug, PartialEq)]

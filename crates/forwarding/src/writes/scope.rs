@@ -47,4 +47,12 @@ impl WriteScope {
         }
         Self::KeyHashes(hashes)
     }
+
+    /// Returns `None` for all keys.
+    pub(super) fn get_key_hashes(&self) -> Option<&[u64]> {
+        match self {
+            Self::KeyHashes(hashes) => Some(hashes),
+            Self::AllKeys => None,
+        }
+    }
 }
