@@ -10,7 +10,7 @@ import redis
 
 from harness import Cluster, Node, encode_vector, wait_for_convergence, wait_until
 from harness.background import run_in_background
-from harness.recall import EmbeddingModel, GroundTruth, Matrix
+from harness.recall import EmbeddingModel, GroundTruth, Matrix, normalize_rows
 from harness.search import (
     build_knn_command,
     execute_commands,
@@ -26,8 +26,10 @@ ROW_COUNT = 5000
 ERROR_FACTORS = {"SQ4": 0.1, "SQ8": 0.01}
 
 
-def create_index(node: Node, compression: str, metric: str = "COSINE") -> None:
-    options = f"TYPE FLOAT32 DIM {DIMENSION} DISTANCE_METRIC {metric} COMPRESSION {compression}"
+def create_index(
+    node: Node, compression: str, metric: str = "COSINE", dimension: int = DIMENSION
+) -> None:
+    options = f"TYPE FLOAT32 DIM {dimension} DISTANCE_METRIC {metric} COMPRESSION {compression}"
     node.execute(*f"FT.CREATE i PREFIX 1 d: SCHEMA n NUMERIC v VECTOR HNSW 8 {options}".split())
 
 
@@ -149,6 +151,40 @@ def test_keep_fine_codes_across_a_new_quantizer_a_restart_and_a_rebuild(
     wait_until(lambda: get_vector_info(rebuilt_replica)["uses_fine_codes"], "fine codes")
     truth = GroundTruth(vectors, range(2 * ROW_COUNT), queries, "COSINE")
     assert min(truth.measure_recall(node) for node in (replica, rebuilt_replica)) >= 0.95
+
+
+def test_use_exact_distances_while_fine_codes_would_miss_the_target_recall(primary: Node) -> None:
+    """Four bits cannot order the neighbors of random vectors, whose distances are nearly equal."""
+    random = np.random.default_rng(1)
+    vectors, queries = (
+        normalize_rows(random.standard_normal((count, 1024), np.float32)) for count in (3000, 100)
+    )
+    create_index(primary, "SQ4", dimension=1024)
+    write_rows(primary, vectors, range(len(vectors)))
+    wait_for_background_work(primary)
+    truth = GroundTruth(vectors, range(len(vectors)), queries, "COSINE")
+    for _ in range(5):
+        assert truth.measure_recall(primary) >= 0.95
+
+
+@pytest.mark.parametrize(
+    ("compression", "metric", "noise_norm"), [("SQ4", "COSINE", 0.02), ("SQ8", "IP", 0.02)]
+)
+def test_order_the_variants_of_a_product_by_their_vectors_from_the_first_query(
+    cluster: Cluster, primary: Node, compression: str, metric: str, noise_norm: float
+) -> None:
+    model = EmbeddingModel(DIMENSION, 1)
+    vectors, product = model.generate_vectors(ROW_COUNT), model.generate_vectors(1)
+    variants = model.add_noise(np.repeat(product, 90, axis=0), noise_norm)
+    vectors[:40], queries = variants[:40], variants[40:]
+    create_index(primary, compression, metric)
+    write_rows(primary, vectors, range(ROW_COUNT))
+    wait_for_fine_codes(primary)
+    replica = cluster.start_replica(primary, shards=6, vector_storage="remote").wait_until_serving()
+
+    assert GroundTruth(vectors, range(ROW_COUNT), queries, metric).measure_recall(replica) >= 0.97
+    fetch_equal_answers([primary, replica], build_searches(queries[:10]))
+    assert get_vector_info(primary)["uses_fine_codes"]
 
 
 @pytest.mark.parametrize(

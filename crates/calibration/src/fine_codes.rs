@@ -6,10 +6,8 @@
 use crate::measurement::RecallEstimate;
 use crate::probe::ProbeResult;
 use crate::query_window::QueryWindow;
+use vecgraft_graph::MAX_FINE_MISS_SHARE;
 use vecgraft_state::effort::MIN_MEASUREMENT_COUNT;
-
-/// The share of the allowed misses that fine codes may take. The rest costs about twice the least effort.
-const MAX_MISS_SHARE: f64 = 0.7;
 
 /// The recall of fine codes by themselves: by `is_filtered`, then by `count_index`.
 pub(crate) struct FineRecalls([[RecallEstimate; 2]; 2]);
@@ -31,7 +29,7 @@ impl FineRecalls {
     /// A change takes a standard error, so that replicas without vectors do not turn to their holders
     /// by chance.
     pub fn allows_target(&self, target_recall: f32, is_in_use: bool) -> bool {
-        let min_recall = 1.0 - MAX_MISS_SHARE * (1.0 - f64::from(target_recall));
+        let min_recall = f64::from(1.0 - MAX_FINE_MISS_SHARE * (1.0 - target_recall));
         let margin = if is_in_use { -1.0 } else { 1.0 };
         (self.0.as_flattened().iter()).all(|recall| recall.reaches_target(min_recall, margin))
     }

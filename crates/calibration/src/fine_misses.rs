@@ -1,6 +1,6 @@
-//! Measures the share of one probe's neighbors that fine codes misorder.
+//! Measures the share of one probe's neighbors that fine codes misorder without the search noticing it.
 
-use vecgraft_graph::{FineDistances, Neighbor};
+use vecgraft_graph::{FineDistances, Neighbor, is_order_reliable};
 
 /// For each of `MEASURED_NEIGHBOR_COUNTS`, the values of K whose misses stand for it. Several reduce
 /// the variance, and all leave true neighbors beyond K, which can displace nearer ones.
@@ -13,13 +13,18 @@ pub(crate) type FineMissRates = [f32; 2];
 pub(crate) fn measure_fine_misses(
     fine_distances: &FineDistances,
     truth: &[Neighbor],
+    target_recall: f32,
 ) -> Option<FineMissRates> {
     let nodes = Vec::from_iter(truth.iter().map(|neighbor| neighbor.node));
     let distances = fine_distances.measure_nodes(&nodes).into_iter();
     let pairs = (distances.zip(truth)).map(|(fine, exact)| Some((fine?, exact.distance)));
     let mut pairs = pairs.collect::<Option<Vec<_>>>()?;
-    pairs.sort_by(|left, right| left.0.total_cmp(&right.0));
+    pairs.sort_by(|left, right| left.0.distance.total_cmp(&right.0.distance));
+    let candidates = Vec::from_iter(pairs.iter().map(|&(fine, _)| fine));
     let count_misses = |count: usize| {
+        if !is_order_reliable(&candidates, count, target_recall) {
+            return 0;
+        }
         let last_distance = truth[count - 1].distance;
         let found = pairs[..count].iter();
         found.filter(|(_, exact)| *exact > last_distance).count()

@@ -90,8 +90,9 @@ impl Prober<'_> {
             needs_scan: self.scratch.work.method >= Some(SearchMethod::CodeScan),
             measurements,
             missed_nodes: query.missed_nodes,
-            fine_miss_rates: FineDistances::new(self.graph, None, vector)
-                .and_then(|distances| measure_fine_misses(&distances, &truth)),
+            fine_miss_rates: FineDistances::new(self.graph, None, vector).and_then(|distances| {
+                measure_fine_misses(&distances, &truth, self.table.options.target_recall)
+            }),
             vector_hash: compute_vector_hash(vector),
             sketch: QuerySketch::from_vector(&self.table.options, vector),
         })

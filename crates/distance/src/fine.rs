@@ -13,7 +13,7 @@ mod levels;
 mod query;
 mod rotation;
 
-pub use query::FineQuery;
+pub use query::{FineDistance, FineQuery};
 
 use crate::Quantizer;
 use crate::code::layout::{HEAD, MAX_LEVELS, TAIL};

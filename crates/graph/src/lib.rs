@@ -33,7 +33,9 @@ mod verify;
 
 pub use cells::members::CellMembers;
 pub use error::GraphError;
-pub use fine::{FineDistances, count_fine_row_bytes};
+pub use fine::{
+    FineDistances, MAX_FINE_MISS_SHARE, add_boundary_count, count_fine_row_bytes, is_order_reliable,
+};
 pub use graph::Graph;
 pub use header::SlotCounts;
 pub use history::{GraphVersion, HistoryBytes, PinnedGraph};

@@ -110,6 +110,8 @@ impl Hit {
 enum Interruption {
     /// Concurrent writes left too few of the proposed hits.
     Restart,
+    /// The fine codes cannot order the candidates of the KNN clause.
+    NeedsVectors,
     Read(ReadError),
 }
 
@@ -123,7 +125,7 @@ impl Interruption {
     /// For the steps outside an attempt, which begin again at a new position.
     fn into_read_error(self) -> ReadError {
         match self {
-            Self::Restart => ReadError::PinLost,
+            Self::Restart | Self::NeedsVectors => ReadError::PinLost,
             Self::Read(error) => error,
         }
     }
@@ -220,6 +222,10 @@ fn search_at_pin(
         match result {
             Ok(()) => return Ok(()),
             Err(Interruption::Read(error)) => return Err(error),
+            Err(Interruption::NeedsVectors) => {
+                plan.unbind_knn_fine_codes();
+                continue;
+            }
             Err(Interruption::Restart) => {}
         }
         // A dropped index has no graph, so every further attempt would restart too.

@@ -5,7 +5,7 @@ use crate::plan::VectorClause;
 use crate::resolve::Proposal;
 use crate::source::ClauseSource;
 use crate::{Hit, Interruption, Search, SearchContext};
-use vecgraft_graph::{Graph, Neighbor, SearchQuery};
+use vecgraft_graph::{Graph, Neighbor, SearchQuery, add_boundary_count};
 use vecgraft_model::{Filter, KnnClause};
 use vecgraft_state::effort::{SearchKind, plan_traversal};
 
@@ -47,7 +47,10 @@ impl Search<'_> {
             .expect("a KNN clause must be bound");
         let table = &*clause.table;
         let (graph, live_count) = self.load_graph(clause).ok_or(Interruption::Restart)?;
-        let result_count = self.attempt.add_spare_hits(knn.neighbor_count);
+        let result_count = self.attempt.add_spare_hits(match clause.fine_distances {
+            Some(_) => add_boundary_count(knn.neighbor_count),
+            None => knn.neighbor_count,
+        });
         let pinned = self.find_pinned_graph(clause);
         let kind = SearchKind::new(self.request.filter != Filter::All, knn.neighbor_count);
         let levels = (self.context.fixed_levels)
@@ -87,6 +90,7 @@ impl Search<'_> {
             }
             self.add_missed_nodes(query, &mut neighbors)?;
         }
+        self.check_fine_order(clause, &neighbors, knn.neighbor_count)?;
         // A search that is restarted, or repeated on a pool thread, counts once.
         // A `VECTOR_RANGE` term is sampled by itself.
         if is_calibrated && self.attempt.spare_factor == 0 && self.ranges.is_empty() {

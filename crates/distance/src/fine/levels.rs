@@ -11,6 +11,14 @@ const CUBIC_FACTOR: f32 = 0.00875;
 /// That step, in standard deviations.
 const CUBIC_STEP: f32 = 0.24;
 
+/// Returns the standard deviation of the rounding error of one component, in steps.
+pub(super) fn get_rounding_deviation(compression: Compression) -> f32 {
+    match compression {
+        Compression::Sq4 => 0.0097_f32.sqrt() / CUBIC_STEP,
+        Compression::Sq8 => 12.0_f32.sqrt().recip(),
+    }
+}
+
 #[inline(always)]
 fn decode_cubic_nibble(nibble: u8) -> f32 {
     let level = f32::from(nibble) - 7.5;

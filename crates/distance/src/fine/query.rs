@@ -1,6 +1,6 @@
 //! Distances from a query to the vectors that codes and fine codes describe.
 
-use super::levels::multiply_levels;
+use super::levels::{get_rounding_deviation, multiply_levels};
 use super::{FineFactors, FineQuantizer, decode_plane};
 use crate::code::layout::{HEAD, TAIL};
 use crate::kernels::{KernelTask, Kernels, PLANE_LENGTH, run_task};
@@ -23,6 +23,17 @@ pub struct FineQuery {
     unit: f64,
     /// The part of a distance that depends only on the query.
     offset: f64,
+    /// The query's norm. It is from the origin under an inner product.
+    norm: f32,
+}
+
+/// A distance from fine codes, in the units of [`ExactQuery`](crate::ExactQuery).
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct FineDistance {
+    /// It is never NaN.
+    pub distance: f32,
+    /// The standard deviation of its error.
+    pub deviation: f32,
 }
 
 impl FineQuantizer {
@@ -43,9 +54,10 @@ impl KernelTask for QueryTask<'_> {
         let (_, center, blocks) = fine_quantizer.quantizer.get_projection();
         let mut values = Vec::new();
         let unit = fine_quantizer.load_values(vector, metric != Metric::InnerProduct, &mut values);
+        let squared_norm = compute_dot(&values, &values);
         let offset = match metric {
             Metric::InnerProduct => -unit * f64::from(compute_dot(&values, center)),
-            _ => unit * unit * f64::from(compute_dot(&values, &values)),
+            _ => unit * unit * f64::from(squared_norm),
         };
         let quad_count = center.len().div_ceil(4);
         let mut digits = vec![[0; 4]; 2 * quad_count];
@@ -72,20 +84,20 @@ impl KernelTask for QueryTask<'_> {
             fine_weights: values,
             unit,
             offset,
+            norm: (unit * f64::from(squared_norm.sqrt())) as f32,
         }
     }
 }
 
 impl FineQuery {
-    /// Returns the distance to the vector that has `code` and `fine_code`, in the units of
-    /// [`ExactQuery`](crate::ExactQuery). It is never NaN.
-    pub fn compute_distance(&self, code: &[u8], fine_code: &[u8]) -> f32 {
+    /// Returns the distance to the vector that has `code` and `fine_code`.
+    pub fn compute_distance(&self, code: &[u8], fine_code: &[u8]) -> FineDistance {
+        let compression = self.fine_quantizer.compression;
         let (levels, factors) = fine_code.split_at(fine_code.len() - size_of::<FineFactors>());
         let factors: FineFactors = bytemuck::pod_read_unaligned(factors);
         let (code_dots, fine_dot) = run_vectorized(
             #[inline(always)]
             || {
-                let compression = self.fine_quantizer.compression;
                 let fine_dot = multiply_levels(compression, &self.fine_weights, levels);
                 (self.multiply_code(code), fine_dot)
             },
@@ -101,9 +113,19 @@ impl FineQuery {
             Metric::L2 => squared_distance.clamp(0.0, f64::INFINITY),
             Metric::Cosine => (squared_distance / 2.0).clamp(0.0, 2.0),
         };
-        match distance.is_nan() {
+        let distance = match distance.is_nan() {
             true => f32::INFINITY,
             false => distance as f32,
+        };
+        // The error is the dot product of the rounding errors with a vector of this length.
+        let length = match self.metric {
+            Metric::InnerProduct => self.norm,
+            Metric::L2 => 2.0 * distance.sqrt(),
+            Metric::Cosine => (2.0 * distance).sqrt(),
+        };
+        FineDistance {
+            distance,
+            deviation: length * factors.fine_step.abs() * get_rounding_deviation(compression),
         }
     }
 

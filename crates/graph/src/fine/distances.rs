@@ -9,7 +9,7 @@ use crate::{Graph, GraphVersion, PinnedGraph};
 use std::sync::atomic::Ordering::Acquire;
 use std::sync::atomic::fence;
 use std::sync::{Arc, OnceLock};
-use vecgraft_distance::FineQuery;
+use vecgraft_distance::{FineDistance, FineQuery};
 use vecgraft_model::{Metric, SlotIndex};
 
 /// Slots that are requested ahead of the one being measured: about 4 KB at 768 dimensions.
@@ -52,7 +52,9 @@ impl FineDistances {
             ..Self::new(graph, Some(pinned), &origin)?
         };
         let squared_norms = distances.measure_nodes(nodes).into_iter();
-        squared_norms.map(|square| Some(square?.sqrt())).collect()
+        squared_norms
+            .map(|square| Some(square?.distance.sqrt()))
+            .collect()
     }
 
     /// Returns whether `measure_nodes` is unaffected by the reuse of slots.
@@ -62,7 +64,7 @@ impl FineDistances {
 
     /// Returns the distance to each of `nodes`. It is `None` if the row is damaged, or if it has been
     /// recoded or is being written while nothing is pinned. [`Self::measure_vector`] then gives it.
-    pub fn measure_nodes(&self, nodes: &[SlotIndex]) -> Vec<Option<f32>> {
+    pub fn measure_nodes(&self, nodes: &[SlotIndex]) -> Vec<Option<FineDistance>> {
         let prefetch_node = |&SlotIndex(node): &SlotIndex| {
             let (codes, _) = self.get_codes(node);
             if self.table.contains_slot(codes, node) {
@@ -84,7 +86,7 @@ impl FineDistances {
     }
 
     /// Measures the slots again that a delta has replaced since the pinned version.
-    fn restore_distances(&self, nodes: &[SlotIndex], distances: &mut [Option<f32>]) {
+    fn restore_distances(&self, nodes: &[SlotIndex], distances: &mut [Option<FineDistance>]) {
         fence(Acquire);
         let (Some(version), Some(first_node), Some(last_node)) =
             (&self.pinned_version, nodes.iter().min(), nodes.iter().max())
@@ -103,7 +105,7 @@ impl FineDistances {
     }
 
     /// Returns the distance that `node` has while it holds `vector`.
-    pub fn measure_vector(&self, SlotIndex(node): SlotIndex, vector: &[u8]) -> f32 {
+    pub fn measure_vector(&self, SlotIndex(node): SlotIndex, vector: &[u8]) -> FineDistance {
         let (codes, _) = self.get_codes(node);
         let mut slot_bytes = vec![0; codes.get_slot_bytes()];
         codes.encode_slot(node, vector, &mut slot_bytes);
@@ -116,7 +118,7 @@ impl FineDistances {
     }
 
     #[inline]
-    fn measure_slot(&self, node: u32, slot_bytes: &[u8]) -> Option<f32> {
+    fn measure_slot(&self, node: u32, slot_bytes: &[u8]) -> Option<FineDistance> {
         let (codes, is_replacement) = self.get_codes(node);
         let (code, fine_code) = codes.split_slot(node, slot_bytes)?;
         let fine_quantizer = codes.fine_quantizer.as_ref()?;

@@ -12,9 +12,11 @@
 //! codes, and through these checksums the fine codes.
 
 mod distances;
+mod order;
 mod replaced_slots;
 
 pub use distances::FineDistances;
+pub use order::{MAX_FINE_MISS_SHARE, add_boundary_count, is_order_reliable};
 pub(crate) use replaced_slots::ReplacedSlots;
 
 use crate::codes::CodeTable;

@@ -24,6 +24,7 @@ mod work;
 pub use budget::{ESCALATION_FACTOR, EXPANSION_BYTE_COUNT};
 pub use filtered::{FilterSize, MatchSource, TraversalLimits};
 pub use ranking::Ranking;
+pub(crate) use ranking::approximate_normal_tail;
 pub(crate) use row_reader::RowReader;
 pub use work::{SearchMethod, SearchWork};
 

@@ -319,7 +319,7 @@ pub(super) fn compare_neighbors(left: &Neighbor, right: &Neighbor) -> Ordering {
 
 /// Returns the probability that a standard normal variable exceeds `value`, within 0.02 if `value` is
 /// positive, and 1 for NaN.
-fn approximate_normal_tail(value: f32) -> f32 {
+pub(crate) fn approximate_normal_tail(value: f32) -> f32 {
     let base = (1.0 - value / 4.0).clamp(0.0, 2.0);
     (0.5 * (base * base) * (base * base)).min(1.0)
 }

@@ -1,7 +1,10 @@
 //! Distances from fine codes. Where a row cannot give one, it is computed from the slot's vector,
 //! with the same result.
 
-use vecgraft_graph::FineDistances;
+use crate::plan::VectorClause;
+use crate::{Interruption, Search};
+use vecgraft_distance::FineDistance;
+use vecgraft_graph::{FineDistances, Neighbor, is_order_reliable};
 use vecgraft_model::SlotIndex;
 use vecgraft_state::Store;
 use vecgraft_state::pin::{ReadError, UndoReader};
@@ -16,7 +19,7 @@ pub(super) fn measure_fine_codes(
     (table, fine_distances): (&Table, &FineDistances),
     node_slots: &[SlotIndex],
     are_changed: bool,
-    distances: &mut [f32],
+    mut visit: impl FnMut(usize, FineDistance),
 ) -> Result<(), ReadError> {
     let mut row_distances = fine_distances.measure_nodes(node_slots);
     if !fine_distances.is_pinned() {
@@ -29,7 +32,7 @@ pub(super) fn measure_fine_codes(
     let (mut missing_indexes, mut missing_ids) = (Vec::new(), Vec::new());
     for (index, distance) in row_distances.into_iter().enumerate() {
         match distance {
-            Some(distance) => distances[index] = distance,
+            Some(distance) => visit(index, distance),
             None => {
                 missing_indexes.push(index);
                 missing_ids.push(node_slots[index]);
@@ -41,7 +44,35 @@ pub(super) fn measure_fine_codes(
     }
     let buffer = &mut AlignedBuffer::default();
     undo.visit_vectors(store, table, &missing_ids, buffer, |index, vector| {
-        distances[missing_indexes[index]] =
-            fine_distances.measure_vector(missing_ids[index], vector);
+        let distance = fine_distances.measure_vector(missing_ids[index], vector);
+        visit(missing_indexes[index], distance);
     })
+}
+
+impl Search<'_> {
+    /// Interrupts the search if the fine codes of `clause` cannot tell which `hit_count` of `neighbors`
+    /// are the nearest.
+    pub(crate) fn check_fine_order(
+        &mut self,
+        clause: &VectorClause,
+        neighbors: &[Neighbor],
+        hit_count: usize,
+    ) -> Result<(), Interruption> {
+        let Some(fine_distances) = &clause.fine_distances else {
+            return Ok(());
+        };
+        let nodes = Vec::from_iter(neighbors.iter().map(|neighbor| neighbor.node));
+        let mut candidates = vec![FineDistance::default(); nodes.len()];
+        let visit = |index: usize, fine| candidates[index] = fine;
+        let source = (&*clause.table, fine_distances);
+        measure_fine_codes(self.store, self.undo, source, &nodes, false, visit)?;
+        candidates.sort_unstable_by(|left, right| {
+            (left.distance.total_cmp(&right.distance))
+                .then(left.deviation.total_cmp(&right.deviation))
+        });
+        match is_order_reliable(&candidates, hit_count, clause.table.options.target_recall) {
+            true => Ok(()),
+            false => Err(Interruption::NeedsVectors),
+        }
+    }
 }

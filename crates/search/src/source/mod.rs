@@ -39,7 +39,7 @@ pub(crate) fn measure_vectors(
             (table, fine_distances),
             node_slots,
             false,
-            distances,
+            |index, fine| distances[index] = fine.distance,
         );
     }
     measure_current_vectors(store, clause, query, node_slots, buffer, distances)?;
@@ -74,7 +74,7 @@ pub(crate) fn measure_changed_vectors(
             (table, fine_distances),
             node_slots,
             true,
-            distances,
+            |index, fine| distances[index] = fine.distance,
         );
     }
     let absent = undo.visit_local_vectors(table, node_slots, buffer, |index, vector| {

@@ -2,7 +2,7 @@
 
 use super::stored_quantizers::{generate_values, generate_vectors};
 use super::*;
-use crate::{CodeLayout, FineQuantizer, FineScratch, Quantizer};
+use crate::{CodeLayout, FineDistance, FineQuantizer, FineScratch, Quantizer};
 use std::sync::Arc;
 use vecgraft_model::Compression;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -29,7 +29,7 @@ fn measure_fine_codes(
     sample: &[u8],
     query: &[u8],
     vectors: &[u8],
-) -> Vec<f32> {
+) -> Vec<FineDistance> {
     let shape = CodeShape {
         layout,
         line_count: 2,
@@ -77,8 +77,11 @@ fn keep_fine_distances_within_the_documented_error_on_all_sets() {
             let options = (metric, format, compression, layout);
             let distances = measure_fine_codes(options, &sample, query, &vectors);
             let pairs = distances.iter().zip(vectors.chunks(query.len())).skip(1);
-            let squared_errors = pairs.map(|(&distance, vector)| {
+            let mut standardized_sum = 0.0;
+            let squared_errors = pairs.map(|(fine, vector)| {
                 let expected = compute_reference_distance(metric, format, query, vector);
+                let error = f64::from(fine.distance) - expected;
+                standardized_sum += (error / f64::from(fine.deviation)).powi(2);
                 let scale = match metric {
                     Metric::L2 => 2.0 * expected.sqrt() * compute_length(vector, &origin),
                     Metric::Cosine => (2.0 * expected).sqrt(),
@@ -86,13 +89,18 @@ fn keep_fine_distances_within_the_documented_error_on_all_sets() {
                         compute_length(query, &origin) * compute_length(vector, &origin)
                     }
                 };
-                ((f64::from(distance) - expected) / scale).powi(2) * f64::from(dimension)
+                (error / scale).powi(2) * f64::from(dimension)
             });
             let error = (squared_errors.sum::<f64>() / 99.0).sqrt();
             assert!(error < factor, "{options:?}: the error is {error}");
-            let own_distance = distances[0];
+            let ratio = (standardized_sum / 99.0).sqrt();
             assert!(
-                metric == Metric::InnerProduct || own_distance < 1e-4 * distances[1],
+                (0.75..1.25).contains(&ratio),
+                "{options:?}: the error is {ratio} times the deviation"
+            );
+            let own_distance = distances[0].distance;
+            assert!(
+                metric == Metric::InnerProduct || own_distance < 1e-4 * distances[1].distance,
                 "{options:?}: a vector is at {own_distance} from itself"
             );
         }
@@ -117,7 +125,9 @@ fn measure_fine_codes_of_sparse_and_extreme_vectors() {
     for metric in [Metric::L2, Metric::Cosine] {
         let options = (metric, format, Compression::Sq4, Mixed);
         let distances = measure_fine_codes(options, &sample, &query, &vectors);
-        for (distance, vector) in distances.into_iter().zip(vectors.chunks(query.len())) {
+        for (distance, vector) in
+            (distances.iter().map(|fine| fine.distance)).zip(vectors.chunks(query.len()))
+        {
             let expected = compute_distance(metric, format, &query, vector);
             assert!(
                 distance == expected || (distance - expected).abs() <= 0.04 * expected.max(1e-3),
@@ -154,7 +164,12 @@ fn keep_the_fine_codes_and_distances_of_a_fixed_quantizer() {
                 let (code, fine_code) =
                     encode_vector(&quantizer, &fine_quantizer, compression, vector);
                 hasher.update(&fine_code);
-                hasher.update(&query.compute_distance(&code, &fine_code).to_le_bytes());
+                hasher.update(
+                    &query
+                        .compute_distance(&code, &fine_code)
+                        .distance
+                        .to_le_bytes(),
+                );
             }
         }
         hasher.digest()
