@@ -126,7 +126,7 @@ fn keep_the_distances_of_a_pinned_version_while_slots_are_recoded_and_reused() {
         follower.publish_version();
     }
     assert!(reused_count > 100, "reused_count is {reused_count}");
-    let is_recoded = |(_, nodes, expected): &(_, Vec<SlotIndex>, Vec<Option<f32>>)| {
+    let is_recoded = |(_, nodes, expected): &(_, Vec<SlotIndex>, Vec<_>)| {
         let later_distances = create_distances(&follower).measure_nodes(nodes);
         (later_distances.iter().zip(expected))
             .filter(|(later, old)| later == old)

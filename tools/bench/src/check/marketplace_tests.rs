@@ -4,7 +4,7 @@ use super::test_scenario::{PRIMARY, REPLICA, Scenario};
 use super::*;
 use crate::client::resp::ReplyBuffer;
 use crate::dataset::filter::Filter;
-use crate::dataset::marketplace::QueryKind;
+use crate::dataset::marketplace::{QueryClass, QueryKind};
 use crate::history::{Change, Search};
 use crate::workload::schema::{CONTENT_FIELDS, encode_put, parse_content};
 
@@ -84,6 +84,33 @@ fn report_low_recall_only_for_the_class_that_misses_neighbors() {
             let is_defective = (class.neighbor_count, class.kind) == *defective_class;
             assert_eq!(class.recall < Some(1.0), is_defective, "{class:?}");
         }
+    }
+}
+
+#[test]
+fn detect_low_recall_at_100_neighbors_and_in_one_class() {
+    let is_large = |class: QueryClass| class.neighbor_count == 100;
+    let is_opposed =
+        |class: QueryClass| (class.neighbor_count, class.kind) == (10, QueryKind::Opposed);
+    let cases = [
+        (is_large as fn(_) -> _, 3, &[][..]),
+        (is_large, 20, &[Promise::P5]),
+        (is_opposed, 3, &[Promise::P5]),
+    ];
+    for (is_defective, miss_count, expected) in cases {
+        let (mut scenario, _) = create_scenario();
+        for query_index in 0..500 {
+            let class = scenario.history.queries.classes[query_index as usize];
+            let mut search = scenario.create_marketplace_search(query_index, 0);
+            if is_defective(class) {
+                let later_search = scenario.create_marketplace_search(query_index, miss_count);
+                if later_search.hits.len() == search.hits.len() {
+                    search = later_search;
+                }
+            }
+            scenario.push_search(PRIMARY, search);
+        }
+        scenario.assert_violations(expected);
     }
 }
 

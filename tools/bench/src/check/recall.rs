@@ -11,12 +11,14 @@ use serde::Serialize;
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The K for which P5 holds.
+/// In the marketplace workload, the K at which nodes are compared.
 const PROMISED_NEIGHBOR_COUNT: u32 = 10;
 const MIN_RECALL: f64 = 0.95;
 const MAX_RECALL_DIFFERENCE: f64 = 0.01;
 /// From this sample size on, the limits apply without a margin for sampling error.
 const FULL_SAMPLE_COUNT: usize = 500;
+/// Nothing is promised for single queries, so a class with fewer samples is not judged.
+const MIN_CLASS_SAMPLE_COUNT: usize = 10;
 
 /// In the marketplace workload, it covers only the searches with `PROMISED_NEIGHBOR_COUNT`.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -80,6 +82,9 @@ pub(super) fn check_recall(
     );
     measure_samples(checker, versions, &mut samples);
     let class_recalls = summarize_classes(checker, &samples);
+    if options.enforces_recall {
+        check_classes(checker, &samples);
+    }
     if !checker.history.queries.classes.is_empty() {
         samples.retain(|sample| sample.search.neighbor_count == PROMISED_NEIGHBOR_COUNT);
     }
@@ -145,6 +150,30 @@ fn summarize_classes(checker: &Checker, samples: &[Sample]) -> Vec<ClassRecall> 
         sample_count: samples.len(),
     };
     groups.into_iter().map(summarize_group).collect()
+}
+
+/// Checks each node's samples of each K: all of them, those of each kind, and those of each selectivity.
+fn check_classes(checker: &Checker, samples: &[Sample]) {
+    let mut groups: BTreeMap<(usize, Group, String), Vec<&Sample>> = BTreeMap::new();
+    for sample in samples {
+        let classes = &checker.history.queries.classes;
+        let Some(class) = classes.get(sample.search.query_index as usize) else {
+            continue;
+        };
+        let count_name = format!("searches with k = {}", class.neighbor_count);
+        let kind_name = format!("{:?} {count_name}", class.kind);
+        let selectivity_name = (sample.search.filter != Filter::All)
+            .then(|| format!("{kind_name} and selectivity {}", class.selectivity));
+        for name in [count_name, kind_name].into_iter().chain(selectivity_name) {
+            let key = (sample.event.node, sample.group, name);
+            groups.entry(key).or_default().push(sample);
+        }
+    }
+    for ((_, _, name), group) in groups {
+        if group.len() >= MIN_CLASS_SAMPLE_COUNT {
+            check_mean_recall(checker, &group, &name);
+        }
+    }
 }
 
 /// Sorts `samples` by position and sets their recalls. An answer that is in several groups is
@@ -261,17 +290,22 @@ fn check_minimum(checker: &Checker, samples: &[&Sample]) {
         .filter(|group| group.len() < samples.len())
         .chain([samples])
     {
-        if let Some(recall) = compute_mean_recall(group)
-            && recall < MIN_RECALL - get_sampling_margin(group.len())
-        {
-            checker.report_violation(Promise::P5, || {
-                format!(
-                    "recall is {recall:.4} over {} searches from the {}",
-                    group.len(),
-                    checker.describe_event(group[0].event)
-                )
-            });
-        }
+        check_mean_recall(checker, group, "searches");
+    }
+}
+
+/// `name` describes the searches of `samples`.
+fn check_mean_recall(checker: &Checker, samples: &[&Sample], name: &str) {
+    if let Some(recall) = compute_mean_recall(samples)
+        && recall < MIN_RECALL - get_sampling_margin(samples.len())
+    {
+        checker.report_violation(Promise::P5, || {
+            format!(
+                "recall is {recall:.4} over {} {name} from the {}",
+                samples.len(),
+                checker.describe_event(samples[0].event)
+            )
+        });
     }
 }
 
