@@ -66,3 +66,20 @@ On 200,000 mpnet embeddings, in a build without link-time optimization, they too
 
 So fine codes cost the first stage a factor of 2.35. At 300M their 121 GB add 97 s at 10 Gbit/s, by extrapolation. A stage of their own, between the two, would serve sooner. But
 answers must not change when they arrive, so a holder would have to supply fine codes meanwhile, under the asker's quantizer, and the replica would depend on its holders during the spike. That was not built.
+
+## A check in each search
+
+One mean for all queries [hid the variants of a product](bugs/fine-codes-misorder-variants.md). A fine code's step gives the deviation of its own error, within 25% in the
+kernel test. So a search for `k` hits ranks `k` / 10 + 4 more, and sums the probabilities that its candidates lie on the other side of the boundary behind the last hit.
+
+The difficulty is that ordinary candidates also tie by chance, and a `remote` replica without a holder cannot answer a search that needs vectors. A simulation at `k` = 10 with normal
+errors gave these shares of repeated searches and of missed neighbors. *Ordinary* has the density of `SQ4` on text, and *dense* four times that. A *group* is tied within the error.
+
+| Repeat the search if it expects | Ordinary | Dense | Groups of 3 | Groups of 4 | The last hit is one of 50 |
+|---|---|---|---|---|---|
+| Never | 0%, 0.014 | 0%, 0.049 | 0%, 0.066 | 0%, 0.099 | 0%, 0.098 |
+| Over 0.5 misses | 7.5%, 0.010 | 54%, 0.011 | 28%, 0.047 | 68%, 0.031 | 92%, 0.008 |
+| **Over 1, or over 0.35 at the ranks around too** | 0.2%, 0.014 | 64%, 0.009 | 2%, 0.065 | 86%, 0.013 | 99%, 0.001 |
+
+The second row was built first, and failed the test of a replica without holders on ordinary queries. The third leaves one gap: if the tenth hit of every query of a group is one of three
+vectors that the codes cannot tell apart at all, that group has 0.935. Calibration then turns fine codes off only if the group lowers the mean.

@@ -1,6 +1,6 @@
 //! Decides whether fine codes separate the hits of one search from its other candidates.
 //!
-//! Invariant: the decision depends only on fine distances, so all nodes agree. `journal/far-hits.md` has
+//! Invariant: the decision depends only on fine distances, so all nodes agree. `journal/fine-codes.md` has
 //! the measurements.
 
 use crate::search::approximate_normal_tail;
