@@ -93,6 +93,36 @@ def test_refuse_a_backup_without_its_checkpoint(cluster: Cluster, voter_count: i
     assert cluster.initialize_voters(voters)[0].execute("EXISTS", "key") == 1
 
 
+@pytest.mark.parametrize("voter_count", [1, 2])
+def test_refuse_a_backup_with_a_damaged_vector(cluster: Cluster, voter_count: int) -> None:
+    node = cluster.start_primary(cluster_name="original")
+    schema = "v VECTOR FLAT 6 TYPE FLOAT32 DIM 64 DISTANCE_METRIC L2"
+    node.execute("FT.CREATE", "i", "SCHEMA", *schema.split())
+    for number in range(5):
+        node.execute("HSET", number, "v", b"\x3f" * 256)
+    node.execute("BACKUP", "nightly")
+    replace_disk_with_backup(node)
+    (path,) = node.data_directory.glob("checkpoint/*.vectors")
+    path.write_bytes(path.read_bytes().replace(b"\x3f" * 256, b"\x3e" * 256, 1))
+    voters = [node, *(cluster.create_node() for _ in range(voter_count - 1))]
+    for voter in voters:
+        voter.start(cluster_name="restored", voters=",".join(voter.address for voter in voters))
+
+    with pytest.raises(redis.ResponseError, match=f"backup on {node.address} is incomplete"):
+        cluster.initialize_voters(voters)
+
+
+def test_refuse_to_start_on_a_backup_without_its_log(cluster: Cluster) -> None:
+    node = cluster.start_primary(cluster_name="original")
+    node.execute("BACKUP", "nightly")
+    replace_disk_with_backup(node, has_state=False)
+    shutil.rmtree(node.data_directory / "log")
+
+    for _ in range(2):
+        assert node.spawn(cluster_name="restored").wait_for_exit(20) == 1
+    assert "interrupted copy of a backup" in node.read_log()
+
+
 def test_resume_after_each_voter_is_restored_from_its_own_backup(cluster: Cluster) -> None:
     voters = cluster.start_voters()
     for number, voter in enumerate(voters):

@@ -1,9 +1,7 @@
 """`vecgraft backup`, against a directory and against an S3-compatible server."""
 
-import json
 import os
 import shutil
-import subprocess
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
@@ -11,71 +9,21 @@ from pathlib import Path
 import numpy as np
 import pytest
 import redis
+from backup_repository import (
+    BLOCK_BYTES,
+    Repository,
+    assert_equal_data,
+    create_backup,
+    get_counter,
+    run_backup_command,
+    wait_for_state,
+    write_payload,
+)
 from stored_keys import StoredKeys, overwrite_bytes
 
-from harness import Cluster, Node, get_binary_path, wait_until
+from harness import Cluster, wait_until
 from harness.s3_server import ACCESS_KEY_ID, SECRET_ACCESS_KEY, S3Server
 from harness.search import search_knn
-
-BLOCK_BYTES = 4 << 20
-
-
-class Repository:
-    def __init__(self, flags: dict[str, object]) -> None:
-        self.flags = flags
-        self.directory = Path(str(flags["backup_url"]))
-
-    def run_command(self, *arguments: object, fails: bool = False) -> str:
-        flags = [f"--{name.replace('_', '-')}={value}" for name, value in self.flags.items()]
-        return run_backup_command(*arguments, *flags, fails=fails)
-
-    def list_backups(self) -> dict[str, dict]:
-        return {backup["name"]: backup for backup in json.loads(self.run_command("list", "--json"))}
-
-    def list_blocks(self) -> list[Path]:
-        return sorted(self.directory.glob("blocks/*/" + "?" * 64))
-
-    def restore_node(self, cluster: Cluster, name: str, **flags: object) -> Node:
-        node = cluster.create_node(shards=7, **flags)
-        self.run_command("restore", name, "--data-dir", node.data_directory)
-        return cluster.initialize_voters([node.start()])[0]
-
-
-def run_backup_command(*arguments: object, fails: bool = False) -> str:
-    command = [get_binary_path(), "backup", *map(str, arguments)]
-    result = subprocess.run(command, capture_output=True, text=True)
-    assert result.returncode == int(fails), result
-    return result.stderr if fails else result.stdout
-
-
-def create_backup(node: Node, name: str) -> int:
-    """Returns the position of the backup."""
-    return int(run_backup_command("create", name, "--address", node.address).split()[-1])
-
-
-def get_counter(node: Node, name: str) -> int:
-    return int(node.get_info("backup")[f"backup_{name}"])
-
-
-def wait_for_state(node: Node, state: str) -> dict[str, str]:
-    wait_until(lambda: node.get_info("backup")["backup_state"] != "running", "an ended backup")
-    info = node.get_info("backup")
-    assert info["backup_state"] == state, info
-    return info
-
-
-def write_payload(node: Node, prefix: str, byte_count: int) -> None:
-    with node.connect() as client:
-        pipeline = client.pipeline(transaction=False)
-        for number in range(byte_count // 8000):
-            pipeline.hset(f"{prefix}:{number}", "blob", os.urandom(8000))
-        pipeline.execute()
-    # A backup includes the last log entry, whose size must not depend on the batching above.
-    node.execute("HSET", "last", "prefix", prefix)
-
-
-def assert_equal_data(restored: Node, source: Node) -> None:
-    assert restored.get_digest()[1] == source.get_digest()[1]
 
 
 @pytest.fixture

@@ -1,11 +1,13 @@
 //! Writes one backup of a serving store to a repository.
 //!
 //! A backup is a checkpoint and the log that makes it exact. It reuses the checkpoint of the
-//! cluster's latest backup if this node still has the log since then.
+//! cluster's latest backup if this node still has the log since then, and that backup verifies.
 
+use crate::describe_error;
 use crate::lock::{Lock, LockKind};
 use crate::manifest::{BackupSummary, Block, File, Manifest};
-use crate::upload::{BUFFER_BYTES, BackupJob, Uploader};
+use crate::upload::{BUFFER_BYTES, BackupJob, MAX_READ_BACK_COUNT, Uploader};
+use crate::verify::Verifier;
 use anyhow::{Result, ensure};
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -26,8 +28,10 @@ pub struct BackupSource {
     pub log: Arc<Log>,
     pub cluster_name: Option<String>,
     pub cluster_id: String,
-    /// The age of the oldest committed write that `store` lacks.
-    pub lag: Duration,
+    /// Returns true once the node has dropped `store`, after which `log` can hold another history.
+    pub is_store_replaced: Box<dyn Fn() -> bool + Send>,
+    /// Returns the age of the oldest committed write that `store` may lack.
+    pub measure_lag: Box<dyn Fn() -> Duration + Send>,
 }
 
 /// Blocks, and paces itself.
@@ -54,7 +58,7 @@ fn write_backup(
 ) -> Result<BackupSummary> {
     let repository = &job.repository;
     let (stored_blocks, latest) = job.run_until_cancelled(async {
-        let is_name_free = repository.find_manifest(name).await?.is_none();
+        let is_name_free = !repository.list_names().await?.contains(&name.to_owned());
         ensure!(is_name_free, "backup {name:?} already exists");
         while lock.is_blocked_by(LockKind::Collection).await? {
             tokio::time::sleep(COLLECTION_POLL_INTERVAL).await;
@@ -67,25 +71,22 @@ fn write_backup(
     let (export, files) = plan_export(job, source, latest, &stored_blocks)?;
     let mut uploader = Uploader::new(job, lock, stored_blocks, files);
     let options = WriteOptions {
-        is_cancelled: &|| job.cancellation.is_cancelled(),
+        is_cancelled: &|| job.check_cancellation().is_err(),
         ..WriteOptions::default()
     };
-    let result = export.write_files(&options, &mut |name, bytes| {
+    let result = export.write_files(&options, &source.measure_lag, &mut |name, bytes| {
         (uploader.append_bytes(name, bytes)).map_err(std::io::Error::other)
     });
-    ensure!(!job.cancellation.is_cancelled(), "the backup was cancelled");
-    let (position, end_time, log_end) = result?;
-    let time = end_time
-        .checked_sub(source.lag)
-        .and_then(|time| time.try_into().ok());
+    job.check_cancellation()?;
+    let end = result?;
     let files = uploader.finish()?;
     let blocks = files.iter().flat_map(|file| &file.blocks);
     let summary = BackupSummary {
         name: name.to_owned(),
         cluster_name: source.cluster_name.clone(),
         cluster_id: source.cluster_id.clone(),
-        time: time.unwrap_or_default(),
-        position: position.0,
+        time: end.time.try_into().unwrap_or_default(),
+        position: end.position.0,
         total_bytes: blocks.map(|block| block.bytes).sum(),
         sent_bytes: job.progress.transferred_bytes.load(Relaxed),
         version: env!("CARGO_PKG_VERSION").to_owned(),
@@ -93,8 +94,9 @@ fn write_backup(
     job.progress.total_bytes.store(summary.total_bytes, Relaxed);
     let manifest = Manifest {
         summary,
-        log_end,
+        log_end: end.log_end,
         files,
+        lineage: Some(end.lineage),
     };
     job.run_until_cancelled(async {
         let stored_blocks = repository.list_blocks().await?;
@@ -111,6 +113,25 @@ fn write_backup(
         }
         Ok(manifest.summary)
     })
+}
+
+/// Downloads the backup that one of `total_bytes` would continue.
+fn is_intact(job: &BackupJob, manifest: &Manifest, total_bytes: u64) -> Result<bool> {
+    job.progress.total_bytes.store(total_bytes, Relaxed);
+    let report_block = |byte_count| job.progress.add_block(byte_count, false);
+    let mut verifier = Verifier::new(&job.repository, &report_block);
+    verifier.download_count = MAX_READ_BACK_COUNT;
+    if let Some(damage) = job.run_until_cancelled(verifier.find_damage(manifest))? {
+        let (name, error) = (&manifest.summary.name, describe_error(&damage.error));
+        tracing::warn!(
+            name,
+            error,
+            "the latest backup is damaged, and is not continued"
+        );
+        return Ok(false);
+    }
+    (job.progress.processed_bytes).store(manifest.summary.total_bytes, Relaxed);
+    Ok(true)
 }
 
 /// Returns the export, and the files that it continues.
@@ -138,12 +159,13 @@ fn plan_export<'a>(
             .map(|block| block.bytes);
         let log_bytes = log_sizes.sum::<u64>() + added_bytes;
         let excess_bytes = log_bytes.max(total_bytes.saturating_sub(checkpoint_bytes));
-        if excess_bytes as f64 <= MAX_EXCESS_FRACTION * checkpoint_bytes as f64 {
-            job.progress.total_bytes.store(total_bytes, Relaxed);
-            job.progress.add_block(latest.summary.total_bytes, false);
+        if excess_bytes as f64 <= MAX_EXCESS_FRACTION * checkpoint_bytes as f64
+            && is_intact(job, &latest, total_bytes)?
+        {
             return Ok((export, latest.files));
         }
     }
     job.progress.total_bytes.store(checkpoint_bytes, Relaxed);
+    job.progress.processed_bytes.store(0, Relaxed);
     Ok((BackupExport::begin(&source.store, &source.log)?, Vec::new()))
 }

@@ -4,19 +4,19 @@
 //! `--backup-instance-credentials`.
 
 use crate::Repository;
+use crate::storage::{LONG_RETRY_TIMEOUT, SHORT_RETRY_TIMEOUT, Storage};
 use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ClientConfigKey, RetryConfig, StaticCredentialProvider};
+use object_store::{ClientConfigKey, CredentialProvider, ObjectStore, RetryConfig};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 /// Lets the concurrent uploads of a backup share a link of 300 KB/s.
 const REQUEST_TIMEOUT: &str = "120s";
-const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The client's own retries spare a listing of many pages a restart. `Storage` repeats the rest.
+const CLIENT_RETRY_COUNT: usize = 3;
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub enum RepositoryAccess {
@@ -27,14 +27,39 @@ pub enum RepositoryAccess {
 }
 
 impl RepositoryAccess {
-    fn get_retry_config(self) -> RetryConfig {
-        let mut config = RetryConfig::default();
-        (config.retry_timeout, config.backoff.max_backoff) = (RETRY_TIMEOUT, MAX_RETRY_DELAY);
-        if self == Self::Node {
-            config.max_retries =
-                (RETRY_TIMEOUT.div_duration_f64(config.backoff.init_backoff)) as usize;
-        }
-        config
+    fn create_repository(self, store: impl ObjectStore, directory: Option<PathBuf>) -> Repository {
+        let storage = Storage {
+            store: Arc::new(store),
+            directory,
+            retry_timeout: match self {
+                Self::Node => LONG_RETRY_TIMEOUT,
+                Self::Subcommand => SHORT_RETRY_TIMEOUT,
+            },
+        };
+        Repository { storage }
+    }
+}
+
+/// Read for each request, because a backup or a restore can outlast temporary credentials.
+#[derive(Debug)]
+struct CredentialsFile(PathBuf);
+
+impl CredentialsFile {
+    fn read_credential(&self) -> Result<AwsCredential> {
+        parse_credentials(&fs_err::read_to_string(&self.0)?)
+            .with_context(|| format!("invalid --backup-credentials-file {:?}", self.0))
+    }
+}
+
+#[async_trait::async_trait]
+impl CredentialProvider for CredentialsFile {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        (self.read_credential().map(Arc::new)).map_err(|error| object_store::Error::Generic {
+            store: "S3",
+            source: error.into(),
+        })
     }
 }
 
@@ -64,10 +89,9 @@ impl RepositoryOptions {
         let url = (self.backup_url.as_deref())
             .context("--backup-url is required: s3://BUCKET[/PREFIX] or a directory")?;
         match url.split_once("://") {
-            Some(("s3", location)) => self.open_bucket(
-                location,
-                AmazonS3Builder::from_env().with_retry(access.get_retry_config()),
-            ),
+            Some(("s3", location)) => {
+                self.open_bucket(location, AmazonS3Builder::from_env(), access)
+            }
             Some(("file", directory)) => open_directory(directory.as_ref(), access),
             None => open_directory(url.as_ref(), access),
             Some((scheme, _)) => bail!(
@@ -78,7 +102,12 @@ impl RepositoryOptions {
     }
 
     /// `builder` holds the settings of the environment.
-    fn open_bucket(&self, location: &str, mut builder: AmazonS3Builder) -> Result<Repository> {
+    fn open_bucket(
+        &self,
+        location: &str,
+        mut builder: AmazonS3Builder,
+        access: RepositoryAccess,
+    ) -> Result<Repository> {
         let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
         let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
         ensure!(
@@ -102,10 +131,9 @@ impl RepositoryOptions {
         }
         match &self.backup_credentials_file {
             Some(path) => {
-                let credential = parse_credentials(&fs_err::read_to_string(path)?)
-                    .with_context(|| format!("invalid --backup-credentials-file {path:?}"))?;
-                builder =
-                    builder.with_credentials(Arc::new(StaticCredentialProvider::new(credential)));
+                let file = CredentialsFile(path.clone());
+                file.read_credential()?;
+                builder = builder.with_credentials(Arc::new(file));
             }
             None => ensure!(
                 has_credentials(&builder) || self.backup_instance_credentials,
@@ -118,8 +146,13 @@ impl RepositoryOptions {
         let _ = rustls::crypto::ring::default_provider().install_default();
         let store = (builder.with_bucket_name(bucket))
             .with_config(Key::Client(ClientConfigKey::Timeout), REQUEST_TIMEOUT)
+            .with_retry(RetryConfig {
+                max_retries: CLIENT_RETRY_COUNT,
+                retry_timeout: SHORT_RETRY_TIMEOUT,
+                ..RetryConfig::default()
+            })
             .build()?;
-        Ok(Repository::new(Arc::new(PrefixStore::new(store, prefix))))
+        Ok(access.create_repository(PrefixStore::new(store, prefix), None))
     }
 }
 
@@ -140,8 +173,10 @@ fn open_directory(directory: &Path, access: RepositoryAccess) -> Result<Reposito
         directory.is_dir(),
         "--backup-url {directory:?} is not a directory"
     );
-    let store = LocalFileSystem::new_with_prefix(directory)?.with_fsync(true);
-    Ok(Repository::new(Arc::new(store)))
+    // A symbolic link that changes later must not separate the listings from the other requests.
+    let directory = fs_err::canonicalize(directory)?;
+    let store = LocalFileSystem::new_with_prefix(&directory)?.with_fsync(true);
+    Ok(access.create_repository(store, Some(directory)))
 }
 
 /// Returns false if `builder` would fall back on the instance metadata service.
@@ -202,7 +237,10 @@ mod tests {
         };
         format!(
             "{:#}",
-            options.open_bucket(location, builder).err().unwrap()
+            options
+                .open_bucket(location, builder, RepositoryAccess::Node)
+                .err()
+                .unwrap()
         )
     }
 

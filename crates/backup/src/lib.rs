@@ -11,6 +11,7 @@
 
 mod create;
 mod destination;
+mod directory;
 mod lock;
 mod manifest;
 mod progress;
@@ -18,13 +19,16 @@ mod repository;
 mod restore;
 mod retention;
 mod service;
+mod storage;
 mod upload;
+mod verify;
 
 pub use create::BackupSource;
 pub use destination::{RepositoryAccess, RepositoryOptions};
 pub use manifest::BackupSummary;
 pub use progress::Progress;
 pub use repository::{Repository, describe_error, get_runtime};
-pub use restore::{restore_backup, verify_backup};
-pub use retention::{ListedBackup, collect_garbage, list_backups, select_expired_backups};
+pub use restore::restore_backup;
+pub use retention::{ListedBackup, collect_garbage, delete_expired_backups, list_backups};
 pub use service::{BackupService, BackupState, BackupStatus};
+pub use verify::verify_backup;

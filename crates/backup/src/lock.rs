@@ -6,6 +6,7 @@
 //! so that a full file system can still be freed.
 
 use crate::Repository;
+use crate::storage::Storage;
 use anyhow::{Context, Result, ensure};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
@@ -14,12 +15,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 /// A holder gives up if its lock has not been rewritten for this long.
 const HOLDER_TIMEOUT: Duration = Duration::from_secs(90);
-/// Others ignore a lock of this age. The difference covers the holder's last request, with retries.
+/// A stalled write of the lock is given up in time for two more.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+/// Others ignore a lock of this age. The difference covers the holder's last request.
 const EXPIRY_AGE: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -52,12 +55,20 @@ impl WriteTime {
 }
 
 pub(crate) struct Lock {
-    repository: Repository,
+    storage: Storage,
     path: Path,
     /// The start of the last write that ended before its predecessor had timed out.
     write_time: Arc<Mutex<WriteTime>>,
     stop_sender: oneshot::Sender<()>,
     refresh_task: JoinHandle<()>,
+}
+
+/// Returns the start of the write.
+async fn write_lock(storage: &Storage, path: &Path) -> Result<WriteTime> {
+    let start_time = WriteTime::read_clocks();
+    let write = timeout(WRITE_TIMEOUT, storage.store.put(path, PutPayload::new()));
+    write.await.map_err(std::io::Error::from)??;
+    Ok(start_time)
 }
 
 impl Lock {
@@ -67,25 +78,29 @@ impl Lock {
             kind.get_prefix(),
             rand::random::<u64>()
         ));
-        let write_time = Arc::new(Mutex::new(WriteTime::read_clocks()));
-        repository.store.put(&path, PutPayload::new()).await?;
+        let storage = repository.storage.clone();
+        let write_time = storage
+            .retry_request(|| write_lock(&storage, &path))
+            .await?;
+        let write_time = Arc::new(Mutex::new(write_time));
         let (stop_sender, mut stop_receiver) = oneshot::channel();
-        let task_state = (repository.clone(), path.clone(), write_time.clone());
+        let task_state = (storage.clone(), path.clone(), write_time.clone());
         let refresh_task = tokio::spawn(async move {
-            let (repository, path, write_time) = task_state;
-            while (tokio::time::timeout(REFRESH_INTERVAL, &mut stop_receiver).await).is_err() {
-                let start_time = WriteTime::read_clocks();
-                let is_written = repository.store.put(&path, PutPayload::new()).await.is_ok();
+            let (storage, path, write_time) = task_state;
+            while (timeout(REFRESH_INTERVAL, &mut stop_receiver).await).is_err() {
+                let result = write_lock(&storage, &path).await;
                 let mut write_time = write_time.lock();
-                if is_written && write_time.is_recent() {
+                if let Ok(start_time) = result
+                    && write_time.is_recent()
+                {
                     *write_time = start_time;
                 }
             }
             // A lock that cannot be deleted expires.
-            let _ = repository.delete_objects([path]).await;
+            let _ = storage.delete_objects(&[path], || Ok(())).await;
         });
         Ok(Self {
-            repository: repository.clone(),
+            storage,
             path,
             write_time,
             stop_sender,
@@ -104,17 +119,16 @@ impl Lock {
 
     /// Returns whether a lock of `kind` is held, and deletes the expired ones.
     pub async fn is_blocked_by(&self, kind: LockKind) -> Result<bool> {
-        let listing = (self.repository.store)
-            .list_with_delimiter(Some(&"locks".into()))
-            .await;
-        let mut locks = listing?.objects;
-        let own_time = (locks.iter().find(|lock| lock.location == self.path))
+        let mut locks = self.storage.list_objects("locks", 1).await?;
+        let own_time = (locks.iter().find(|lock| lock.path == self.path))
             .context("the storage does not list an object that was just written")?
-            .last_modified;
-        locks.retain(|lock| lock.location.as_ref().starts_with(kind.get_prefix()));
-        let expired_locks = locks.extract_if(.., |lock| lock.last_modified + EXPIRY_AGE < own_time);
-        let expired_paths = Vec::from_iter(expired_locks.map(|lock| lock.location));
-        self.repository.delete_objects(expired_paths).await?;
+            .write_time;
+        locks.retain(|lock| lock.path.as_ref().starts_with(kind.get_prefix()));
+        let expired_locks = locks.extract_if(.., |lock| {
+            (lock.write_time).is_some_and(|time| Some(time + EXPIRY_AGE) < own_time)
+        });
+        let paths = Vec::from_iter(expired_locks.map(|lock| lock.path));
+        self.storage.delete_objects(&paths, || Ok(())).await?;
         Ok(!locks.is_empty())
     }
 
@@ -155,7 +169,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn stay_invalid_after_a_pause_of_the_holder() {
-        let repository = Repository::new(Arc::new(object_store::memory::InMemory::new()));
+        let storage = Storage::create_in_memory();
+        let repository = Repository { storage };
         let lock = Lock::acquire(&repository, LockKind::Backup).await.unwrap();
         tokio::time::sleep(2 * EXPIRY_AGE).await;
         lock.check_validity().unwrap();

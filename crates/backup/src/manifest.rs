@@ -7,6 +7,7 @@
 use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use vecgraft_model::Lineage;
 use vecgraft_persistence::{LogEnd, is_backup_file_name};
 
 const MAGIC: &str = "vecgraft-backup";
@@ -68,6 +69,9 @@ pub(crate) struct Manifest {
     pub summary: BackupSummary,
     pub log_end: LogEnd,
     pub files: Vec<File>,
+    /// That of the store at the summary's position. Release 0.4.0 wrote none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lineage: Option<Lineage>,
 }
 
 impl Manifest {
@@ -115,6 +119,7 @@ impl Manifest {
                 ..BackupSummary::default()
             },
             log_end: LogEnd::default(),
+            lineage: None,
             files: vec![File {
                 name: "checkpoint/manifest".into(),
                 blocks,

@@ -1,17 +1,20 @@
 //! Reads and writes the manifests and blocks of a repository. Foreign objects are ignored.
 
+use crate::lock::Lock;
 use crate::manifest::{Block, Digest, Manifest};
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use crate::storage::{ListedObject, SHORT_RETRY_TIMEOUT, Storage};
+use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
 use std::cmp::Reverse;
 use std::collections::HashSet;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use tokio::runtime::Handle;
 use vecgraft_persistence::check_backup_name;
 use vecgraft_threads::roles::BACKUP;
+
+/// One request to S3. The lock is checked before each.
+const DELETION_BATCH_COUNT: usize = 1000;
 
 /// Returns the runtime for all requests to a repository.
 pub fn get_runtime() -> Result<&'static Handle> {
@@ -42,7 +45,18 @@ pub fn describe_error(error: &anyhow::Error) -> String {
 
 #[derive(Clone)]
 pub struct Repository {
-    pub(crate) store: Arc<dyn ObjectStore>,
+    pub(crate) storage: Storage,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum BlockDamage {
+    #[error("{0} is missing")]
+    Missing(Path),
+    #[error("{0} does not have the SHA-256 in its name")]
+    Changed(Path),
+    /// The block may be intact.
+    #[error("{0} cannot be read: {1}")]
+    Unreadable(Path, String),
 }
 
 fn locate_manifest(name: &str) -> Result<Path> {
@@ -55,40 +69,51 @@ fn locate_block(digest: Digest) -> Path {
     Path::from_iter(["blocks", &name[..2], &name])
 }
 
-fn parse_block(object: &ObjectMeta) -> Option<Block> {
-    let sha256 = Digest(hex::FromHex::from_hex(object.location.filename()?).ok()?);
-    let bytes = object.size;
-    (locate_block(sha256) == object.location).then_some(Block { sha256, bytes })
+fn parse_block(object: &ListedObject) -> Option<Block> {
+    let sha256 = Digest(hex::FromHex::from_hex(object.path.filename()?).ok()?);
+    let bytes = object.byte_count;
+    (locate_block(sha256) == object.path).then_some(Block { sha256, bytes })
 }
 
 impl Repository {
-    pub(crate) fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store }
-    }
-
     /// Returns the names of the backups, the most recently written first.
     pub async fn list_names(&self) -> Result<Vec<String>> {
-        let prefix = Path::from("backups");
-        let mut objects = self.store.list_with_delimiter(Some(&prefix)).await?.objects;
-        objects.sort_by_key(|object| Reverse((object.last_modified, object.location.clone())));
-        let names = objects
-            .iter()
-            .filter_map(|object| object.location.filename());
+        let mut objects = self.storage.list_objects("backups", 1).await?;
+        objects.sort_by_key(|object| Reverse((object.write_time, object.path.clone())));
+        let names = objects.iter().filter_map(|object| object.path.filename());
         let names = names.filter(|name| check_backup_name(name).is_ok());
         Ok(names.map(String::from).collect())
     }
 
+    /// After a failed read, tells an outage of the storage from damage to one object.
+    pub(crate) async fn check_availability(&self) -> Result<()> {
+        self.list_names().await.map(drop)
+    }
+
+    /// A read that still fails after an outage has ended is attributed to the object.
     async fn read_object(&self, path: &Path) -> Result<Option<Bytes>> {
-        match self.store.get(path).await {
-            Err(Error::NotFound { .. }) => Ok(None),
-            result => Ok(Some(result?.bytes().await?)),
+        let storage = Storage {
+            retry_timeout: SHORT_RETRY_TIMEOUT,
+            ..self.storage.clone()
+        };
+        match storage.read_object(path).await {
+            Err(_) if self.storage.retry_timeout > SHORT_RETRY_TIMEOUT => {
+                self.check_availability().await?;
+                storage.read_object(path).await
+            }
+            result => result,
         }
     }
 
-    /// The outer error is a failed request, and the inner one a manifest that cannot be decoded.
+    /// The outer error is an outage, and the inner one a manifest that cannot be read or decoded.
     pub(crate) async fn find_manifest(&self, name: &str) -> Result<Option<Result<Manifest>>> {
-        let bytes = self.read_object(&locate_manifest(name)?).await?;
-        Ok(bytes.map(|bytes| Manifest::decode(&bytes)))
+        match self.read_object(&locate_manifest(name)?).await {
+            Ok(bytes) => Ok(bytes.map(|bytes| Manifest::decode(&bytes))),
+            Err(error) => {
+                self.check_availability().await?;
+                Ok(Some(Err(error.context("its manifest cannot be read"))))
+            }
+        }
     }
 
     pub(crate) async fn read_manifest(&self, name: &str) -> Result<Manifest> {
@@ -113,59 +138,55 @@ impl Repository {
     pub(crate) async fn create_manifest(&self, manifest: &Manifest) -> Result<()> {
         let name = &manifest.summary.name;
         let (path, bytes) = (locate_manifest(name)?, Bytes::from(manifest.encode()));
-        let put = (self.store).put_opts(&path, bytes.clone().into(), PutMode::Create.into());
-        match put.await {
-            // A request whose response was lost is repeated.
-            Err(Error::AlreadyExists { .. }) => ensure!(
-                self.read_object(&path).await? == Some(bytes),
-                "backup {name:?} already exists"
-            ),
-            result => drop(result?),
-        }
+        let is_created = self.storage.create_object(&path, bytes).await?;
+        ensure!(is_created, "backup {name:?} already exists");
         Ok(())
     }
 
     /// Its blocks stay until the next garbage collection.
     pub async fn delete_backup(&self, name: &str) -> Result<()> {
-        self.delete_objects([locate_manifest(name)?]).await
+        let paths = [locate_manifest(name)?];
+        self.storage.delete_objects(&paths, || Ok(())).await
     }
 
     pub(crate) async fn list_blocks(&self) -> Result<HashSet<Block>> {
-        let objects = self.store.list(Some(&"blocks".into()));
-        let blocks = objects.try_filter_map(|object| async move { Ok(parse_block(&object)) });
-        Ok(blocks.try_collect().await?)
+        let objects = self.storage.list_objects("blocks", 2).await?;
+        Ok(objects.iter().filter_map(parse_block).collect())
     }
 
     pub(crate) async fn write_block(&self, block: Block, bytes: Bytes) -> Result<()> {
-        let path = locate_block(block.sha256);
-        self.store.put(&path, bytes.into()).await?;
-        Ok(())
+        (self
+            .storage
+            .write_object(&locate_block(block.sha256), bytes))
+        .await
     }
 
-    /// The outer error is a failed request, and the inner one a missing or damaged block.
-    pub(crate) async fn read_block(&self, block: Block) -> Result<Result<Bytes>> {
+    /// Returns whether the stored `block` can be read, and has `bytes`.
+    pub(crate) async fn has_block(&self, block: Block, bytes: &Bytes) -> bool {
+        let result = self.read_object(&locate_block(block.sha256)).await;
+        result.is_ok_and(|stored_bytes| stored_bytes.as_ref() == Some(bytes))
+    }
+
+    pub(crate) async fn read_block(&self, block: Block) -> Result<Bytes, BlockDamage> {
         let path = locate_block(block.sha256);
-        let bytes = self.read_object(&path).await?;
-        let check_bytes = move || match bytes {
-            Some(bytes) if Block::describe(&bytes) == block => Ok(bytes),
-            Some(_) => bail!("{path} does not have the SHA-256 in its name"),
-            None => bail!("{path} is missing"),
+        let result = self.read_object(&path).await;
+        let check_bytes = move || match result {
+            Ok(Some(bytes)) if Block::describe(&bytes) == block => Ok(bytes),
+            Ok(Some(_)) => Err(BlockDamage::Changed(path)),
+            Ok(None) => Err(BlockDamage::Missing(path)),
+            Err(error) => Err(BlockDamage::Unreadable(path, describe_error(&error))),
         };
-        Ok(tokio::task::spawn_blocking(check_bytes).await?)
+        (tokio::task::spawn_blocking(check_bytes).await).expect("the runtime never shuts down")
     }
 
-    pub(crate) async fn delete_blocks(&self, blocks: &[Block]) -> Result<()> {
-        let paths = Vec::from_iter(blocks.iter().map(|block| locate_block(block.sha256)));
-        self.delete_objects(paths).await
-    }
-
-    pub(crate) async fn delete_objects(&self, paths: impl Into<Vec<Path>>) -> Result<()> {
-        let paths = stream::iter(paths.into()).map(Ok).boxed();
-        let mut results = self.store.delete_stream(paths);
-        while let Some(result) = results.next().await {
-            if !matches!(result, Err(Error::NotFound { .. })) {
-                result?;
-            }
+    /// `lock` must be that of a collection, which no backup blocks.
+    pub(crate) async fn delete_blocks(&self, blocks: &[Block], lock: &Lock) -> Result<()> {
+        for blocks in blocks.chunks(DELETION_BATCH_COUNT) {
+            let paths = Vec::from_iter(blocks.iter().map(|block| locate_block(block.sha256)));
+            (self
+                .storage
+                .delete_objects(&paths, || lock.check_validity()))
+            .await?;
         }
         Ok(())
     }
@@ -186,7 +207,8 @@ mod tests {
 
     #[tokio::test]
     async fn never_replace_a_manifest() {
-        let repository = Repository::new(Arc::new(object_store::memory::InMemory::new()));
+        let storage = Storage::create_in_memory();
+        let repository = Repository { storage };
         let first = Manifest::create_example("a", Vec::new());
         let second = Manifest::create_example("a", vec![Block::describe(b"data")]);
         repository.create_manifest(&first).await.unwrap();

@@ -1,53 +1,23 @@
-//! Downloads the blocks of a backup, to check them or to write a data directory.
+//! Downloads the blocks of a backup, and writes a data directory.
 //!
 //! Invariant: a directory holds `RESTORE_MARKER_NAME`, on which no node starts, from before its
 //! first block until all of its files are durable.
 
 use crate::manifest::{Block, Digest, Manifest};
+use crate::verify::MAX_DOWNLOAD_COUNT;
 use crate::{BackupSummary, Progress, Repository};
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use fs_err::os::unix::fs::FileExt;
 use fs_err::{File, OpenOptions};
-use futures_util::{StreamExt, TryStreamExt, stream};
-use std::collections::HashSet;
+use futures_util::{TryStreamExt, stream};
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use tokio::task::spawn_blocking;
 use vecgraft_consensus::mark_backup;
 use vecgraft_disk::{list_file_names, sync_directory};
-use vecgraft_persistence::{LOG_ENTRIES_NAME, RESTORE_MARKER_NAME, import_log};
-
-const MAX_DOWNLOAD_COUNT: usize = 16;
-
-/// Fails unless every block has its hash. With `deletes_damage`, it deletes the damaged blocks, so
-/// that later backups do not reuse them.
-pub async fn verify_backup(
-    repository: &Repository,
-    name: &str,
-    deletes_damage: bool,
-    progress: &Progress,
-) -> Result<BackupSummary> {
-    let manifest = repository.read_manifest(name).await?;
-    let blocks = HashSet::<Block>::from_iter(manifest.iterate_blocks());
-    let total_bytes = blocks.iter().map(|block| block.bytes).sum();
-    progress.total_bytes.store(total_bytes, Relaxed);
-    let find_damage = async |block: Block| {
-        let damage = repository.read_block(block).await?.err();
-        progress.add_block(block.bytes, true);
-        anyhow::Ok(damage.map(|damage| (block, damage)))
-    };
-    let results = (stream::iter(blocks).map(find_damage)).buffer_unordered(MAX_DOWNLOAD_COUNT);
-    let results: Vec<_> = results.try_collect().await?;
-    let (damaged_blocks, errors): (Vec<_>, Vec<_>) = results.into_iter().flatten().unzip();
-    let Some(error) = errors.first() else {
-        return Ok(manifest.summary);
-    };
-    if deletes_damage {
-        repository.delete_blocks(&damaged_blocks).await?;
-    }
-    let count = errors.len();
-    bail!("backup {name:?} is damaged in {count} of its blocks: {error}")
-}
+use vecgraft_persistence::{
+    LOG_ENTRIES_NAME, PositionCheck, RESTORE_MARKER_NAME, STATE_FILE_NAME, import_log,
+};
 
 /// `directory` must be empty or absent, or hold an interrupted restore of the same backup, whose
 /// intact blocks are kept. Blocks its thread on the disk.
@@ -68,7 +38,13 @@ pub async fn restore_backup(
             .with_context(|| format!("cannot restore backup {name:?}"))?;
         sync_directory(parent)?;
     }
+    PositionCheck::check_directory(directory, manifest.summary.position)
+        .with_context(|| format!("cannot restore backup {name:?}"))?;
     let log = import_log(directory)?;
+    // A refused start of release 0.4.0 leaves a state without the cluster's name.
+    if fs_err::exists(directory.join(STATE_FILE_NAME))? {
+        fs_err::remove_file(directory.join(STATE_FILE_NAME))?;
+    }
     mark_backup(directory, Some(&log), manifest.summary.cluster_name.clone())?;
     drop(log);
     fs_err::remove_file(directory.join(LOG_ENTRIES_NAME))?;
@@ -122,7 +98,7 @@ async fn restore_file(
         let is_present =
             offset + block.bytes <= existing_bytes && spawn_blocking(has_block).await?;
         if !is_present {
-            let bytes = (repository.read_block(block).await?).context("the backup is damaged")?;
+            let bytes = repository.read_block(block).await?;
             spawn_blocking(move || writer.write_all_at(&bytes, offset)).await??;
         }
         progress.add_block(block.bytes, !is_present);

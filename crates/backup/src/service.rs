@@ -132,7 +132,6 @@ impl BackupService {
         let status = self.get_status();
         let name = &status.name;
         tracing::info!(name, "backup started");
-        // Opening the repository again picks up rotated credentials.
         let result = self
             .options
             .open_repository(RepositoryAccess::Node)
@@ -142,6 +141,7 @@ impl BackupService {
                     runtime: get_runtime()?,
                     progress: &status.progress,
                     cancellation: &status.cancellation,
+                    is_store_replaced: &source.is_store_replaced,
                     max_bytes_per_second: self.max_bytes_per_second,
                 };
                 create_backup(&job, &source, name)

@@ -1,15 +1,15 @@
 //! Operator commands.
 
+use crate::Node;
 use crate::checkpointer::write_checkpoint;
 use crate::context::Context;
-use crate::{Node, NodeError};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_consensus::{ForceMode, ForcedHistory, OperatorError, mark_backup};
-use vecgraft_log::{Log, LogOptions};
+use vecgraft_log::Log;
 use vecgraft_model::{CommandError, NodeAddress, NodeRole, Position};
-use vecgraft_persistence::{LOG_DIRECTORY, check_backup_name};
+use vecgraft_persistence::{WriteOptions, check_backup_name};
 use vecgraft_store::Store;
 
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -115,29 +115,34 @@ impl Node {
             .get_data_directory("BACKUP")?
             .join(vecgraft_persistence::BACKUP_DIRECTORY)
             .join(name);
-        let (store, log) = self.get_backup_source("BACKUP").await?;
+        let (store, log, is_store_replaced) = self.get_backup_source("BACKUP").await?;
         let cluster_name = self.get_cluster_name().map(String::from);
         self.run_blocking(move || {
-            let write_files = || {
-                let position = vecgraft_persistence::write_backup(&store, &log, &directory)?;
-                let copy = Log::open(directory.join(LOG_DIRECTORY), LogOptions::default())?;
-                mark_backup(&directory, Some(&copy), cluster_name)?;
-                Ok::<_, NodeError>(position)
+            let options = WriteOptions {
+                is_cancelled: &is_store_replaced,
+                ..WriteOptions::default()
             };
-            let position = write_files()
-                .map_err(|error| CommandError::Invalid(format!("the backup failed: {error}")))?;
+            let add_files = |path: &Path, log: &Log| mark_backup(path, Some(log), cluster_name);
+            let position =
+                vecgraft_persistence::write_backup(&store, &log, &directory, &options, add_files)
+                    .map_err(|error| CommandError::Invalid(format!("the backup failed: {error}")))?;
             Ok((directory, position))
         })
         .await
     }
 
-    /// Returns the serving store, which has all vectors, and the log that it applies.
+    /// Returns the serving store, which has all vectors, the log that it applies, and a function that
+    /// returns true once the store or its graph has been replaced. That precedes any reset of the log.
     pub async fn get_backup_source(
         &self,
         command: &str,
-    ) -> Result<(Arc<Store>, Arc<Log>), CommandError> {
+    ) -> Result<(Arc<Store>, Arc<Log>, Box<dyn Fn() -> bool + Send>), CommandError> {
+        let context = self.context.clone();
+        let version = context.local.get_lifecycle().get_version();
         self.wait_for_vectors(command).await?;
-        Ok((self.get_serving_store()?.clone(), self.context.log.clone()))
+        let (store, log) = (self.get_serving_store()?.clone(), context.log.clone());
+        let is_replaced = move || context.local.get_lifecycle().get_version() != version;
+        Ok((store, log, Box::new(is_replaced)))
     }
 
     /// Fails unless the node serves, and has all vectors within `VECTOR_TIMEOUT`.

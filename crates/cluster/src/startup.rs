@@ -20,7 +20,9 @@ use vecgraft_consensus::{
 };
 use vecgraft_disk::{list_file_names, restrict_new_files_to_owner};
 use vecgraft_log::{FsyncMode, Log, LogError, LogOptions, is_segment_file_name};
-use vecgraft_persistence::{Checkpoints, LOG_DIRECTORY, create_disk_storage};
+use vecgraft_persistence::{
+    Checkpoints, LOG_DIRECTORY, create_disk_storage, lock_complete_directory,
+};
 use vecgraft_threads::{ThreadRole, roles};
 use vecgraft_transfer::Transfer;
 use vecgraft_vectors::StorageConfig;
@@ -42,6 +44,7 @@ impl Node {
         };
         check_state_version(&directory)?;
         if is_unmarked_backup(&directory)? {
+            let _lock = lock_complete_directory(&directory)?;
             mark_backup(&directory, None, None)?;
         }
         // This takes the directory lock, so it comes before any other change.

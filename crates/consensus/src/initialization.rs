@@ -57,14 +57,19 @@ pub async fn request_creation(context: &Context) -> Result<(), OperatorError> {
     (receiver.await).unwrap_or_else(|_| Err(OperatorError::Refused(reason.to_owned())))
 }
 
-/// Fails if this node holds a backup that it has not loaded. A cluster on it might never serve.
+/// Fails if this node holds a backup that it has not loaded and verified. A cluster on it might never serve.
 async fn wait_for_backup(context: &Context) -> Result<(), OperatorError> {
     let (started_at, address) = (Instant::now(), &context.config.address);
     while context.read_peer_state().await?.is_backup {
         // In this order, a load that ends between the two reads is not taken for a failed one.
-        let is_loading = context.host.get_state().is_loading;
-        if has_complete_copy(context) {
+        let mut is_loading = context.host.get_state().is_loading;
+        if context.host.get_state().may_vote {
             break;
+        }
+        // Without a primary, only this ends the redo and compares the data with the log's digests.
+        if has_complete_copy(context) {
+            context.host.prepare_promotion()?;
+            is_loading = true;
         }
         if !is_loading {
             return Err(OperatorError::Refused(format!(

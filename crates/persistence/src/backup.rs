@@ -17,8 +17,8 @@ use std::path::Path;
 use std::sync::Arc;
 use vecgraft_disk::{TemporaryDirectory, get_free_bytes, sync_directory};
 use vecgraft_log::{Log, LogEntry, LogOptions};
-use vecgraft_model::{Cursor, LogIndex, Position};
-use vecgraft_store::{ExportSnapshot, Store};
+use vecgraft_model::{LogIndex, Position};
+use vecgraft_store::{ExportSnapshot, Manifest, Store};
 use vecgraft_vectors::SaveControl;
 
 /// Bounds the memory of a backup's copy of the log, and the I/O ahead of a commit's fsync.
@@ -44,11 +44,14 @@ pub fn check_backup_name(name: &str) -> Result<(), PersistenceError> {
 }
 
 /// Writes a backup of `store`, which keeps applying `log`, to the new `directory`. Returns the
-/// position that it holds, which includes every write applied before the call.
+/// position that it holds, which includes every write applied before the call. `options` must cancel it
+/// once `store` is dropped. `add_files` gets the directory and its log before the directory has its name.
 pub fn write_backup(
     store: &Store,
     log: &Log,
     directory: &Path,
+    options: &WriteOptions,
+    add_files: impl FnOnce(&Path, &Log) -> io::Result<()>,
 ) -> Result<Position, PersistenceError> {
     let _backup_guard = BACKUP_LOCK.lock();
     if fs_err::exists(directory)? {
@@ -62,7 +65,14 @@ pub fn write_backup(
     let temporary_directory = TemporaryDirectory::create(parent, STAGING_PREFIX)?;
     check_space(store, log, parent)?;
     let staging_directory = temporary_directory.get_path().join("backup");
-    let position = write_files(store, log, &staging_directory)?;
+    let result = write_files(store, log, &staging_directory, options);
+    // The lease does not show a reset of the log that has preceded it.
+    if (options.is_cancelled)() {
+        return Err(PersistenceError::StoreReplaced);
+    }
+    let (position, copy) = result?;
+    add_files(&staging_directory, &copy)?;
+    drop(copy);
     // Writes may have taken the space meanwhile, so that the backup now holds the node's reserve.
     if shares_file_system(log, parent)? && log.measure_record_space() == 0 {
         return Err(PersistenceError::ReserveUsed);
@@ -94,38 +104,42 @@ fn check_space(store: &Store, log: &Log, parent: &Path) -> Result<(), Persistenc
     Ok(())
 }
 
-fn write_files(store: &Store, log: &Log, directory: &Path) -> Result<Position, PersistenceError> {
+fn write_files(
+    store: &Store,
+    log: &Log,
+    directory: &Path,
+    options: &WriteOptions,
+) -> Result<(Position, Arc<Log>), PersistenceError> {
     let checkpoint_directory = directory.join(CHECKPOINT_DIRECTORY);
     fs_err::create_dir_all(&checkpoint_directory)?;
     let lease =
         (log.acquire_lease(store.get_cursor().log_index)).ok_or(PersistenceError::StoreReplaced)?;
-    let options = WriteOptions::default();
-    let mut pacer = Pacer::new(log, &options);
+    let mut pacer = Pacer::new(log, options);
     let manifest = write_snapshot(store, &checkpoint_directory, VectorWrite::Copy, &mut pacer)?;
     CheckpointManifest::publish(&checkpoint_directory)?;
 
-    let end_cursor = find_backup_end(store, manifest.redo_until)?;
+    let end_cursor = find_backup_end(store, manifest.redo_until)?.get_cursor();
     let indexes = manifest.snapshot.get_cursor().log_index.max(1)..=end_cursor.log_index;
     let batches = iterate_log(log, indexes).map(|entries| {
         let entries = entries?;
         pacer.pace_write(entries.iter().map(LogEntry::get_byte_count).sum())?;
         Ok(entries)
     });
-    write_log(&directory.join(LOG_DIRECTORY), batches)?;
+    let copy = write_log(&directory.join(LOG_DIRECTORY), batches)?;
     match lease.is_broken() {
         true => Err(PersistenceError::StoreReplaced),
-        false => Ok(end_cursor.position),
+        false => Ok((end_cursor.position, copy)),
     }
 }
 
-/// Returns the cursor through which the log makes a copy exact that reflects up to `redo_until`.
+/// Describes the state through which the log makes a copy exact that reflects up to `redo_until`.
 pub(crate) fn find_backup_end(
     store: &Store,
     redo_until: LogIndex,
-) -> Result<Cursor, PersistenceError> {
+) -> Result<Manifest, PersistenceError> {
     // Beginning a snapshot waits for the record that is being applied.
-    Some(store.begin_snapshot().get_cursor())
-        .filter(|cursor| cursor.log_index >= redo_until)
+    Some(store.begin_snapshot())
+        .filter(|snapshot| snapshot.get_cursor().log_index >= redo_until)
         .ok_or(PersistenceError::StoreReplaced)
 }
 

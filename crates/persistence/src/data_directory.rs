@@ -26,7 +26,7 @@ pub const ABANDONED_DIRECTORY: &str = "abandoned";
 pub const RESTORE_MARKER_NAME: &str = "restore.partial";
 pub(crate) const CHECKPOINT_DIRECTORY: &str = "checkpoint";
 const VECTOR_DIRECTORY: &str = "vectors";
-const STATE_FILE_NAME: &str = "consensus.state";
+pub const STATE_FILE_NAME: &str = "consensus.state";
 
 type NamePredicate = fn(&str) -> bool;
 
@@ -44,30 +44,51 @@ pub(crate) struct DirectoryLock {
     _lock_file: File,
 }
 
-/// Creates and locks `directory`. Files that only an earlier process could use are removed.
-pub(crate) fn lock_data_directory(directory: &Path) -> Result<DirectoryLock, PersistenceError> {
-    fs_err::create_dir_all(directory)?;
-    let lock_exclusively = |file: File| match file.file().try_lock() {
+fn lock_file(file: File, directory: &Path) -> Result<File, PersistenceError> {
+    match file.file().try_lock() {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => Err(PersistenceError::DirectoryInUse {
             directory: directory.to_owned(),
         }),
         Err(TryLockError::Error(error)) => Err(error.into()),
-    };
-    let directory_file = lock_exclusively(File::open(directory)?)?;
+    }
+}
+
+/// Locks `directory` until the result is dropped, and changes no file. Fails if it holds a part of a backup.
+pub fn lock_complete_directory(directory: &Path) -> Result<File, PersistenceError> {
+    let lock = lock_file(File::open(directory)?, directory)?;
+    let directory = directory.to_owned();
     if fs_err::exists(directory.join(RESTORE_MARKER_NAME))? {
-        let directory = directory.to_owned();
         return Err(PersistenceError::UnfinishedRestore { directory });
     }
+    let has_file = |subdirectory, is_match: NamePredicate| {
+        let names = list_file_names(&directory.join(subdirectory));
+        names.map(|names| names.iter().any(|name| is_match(name)))
+    };
+    // A node would take it for an empty directory, on which `INIT` forms an empty cluster.
+    if has_file(CHECKPOINT_DIRECTORY, is_chunk_file_name)?
+        && !has_file(LOG_DIRECTORY, is_segment_file_name)?
+        && !fs_err::exists(directory.join("lock"))?
+    {
+        return Err(PersistenceError::IncompleteCopy { directory });
+    }
+    Ok(lock)
+}
+
+/// Creates and locks `directory`. Files that only an earlier process could use are removed.
+pub(crate) fn lock_data_directory(directory: &Path) -> Result<DirectoryLock, PersistenceError> {
+    fs_err::create_dir_all(directory)?;
+    let directory_file = lock_complete_directory(directory)?;
     check_ownership(directory)?;
     let lock_path = directory.join("lock");
     let lock = DirectoryLock {
         _directory: directory_file,
-        _lock_file: lock_exclusively(
+        _lock_file: lock_file(
             OpenOptions::new()
                 .write(true)
                 .create(true)
                 .open(lock_path)?,
+            directory,
         )?,
     };
     fs_err::create_dir_all(directory.join(CHECKPOINT_DIRECTORY))?;

@@ -48,6 +48,17 @@ pub enum PersistenceError {
     ReserveUsed,
     #[error("the store was replaced or stopped applying the log during the backup")]
     StoreReplaced,
+    #[error(
+        "its log leads from its checkpoint to position {position} instead of {expected_position}, so they are of two histories"
+    )]
+    WrongPosition {
+        position: u64,
+        expected_position: u64,
+    },
+    #[error(
+        "data directory {directory:?} holds a checkpoint without a log, as after an interrupted copy of a backup: copy it again into an empty directory"
+    )]
+    IncompleteCopy { directory: PathBuf },
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error(transparent)]

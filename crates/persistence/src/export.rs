@@ -17,15 +17,16 @@ use serde::{Deserialize, Serialize};
 use std::io::{self, BufRead, BufReader, Read};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::SystemTime;
-use vecgraft_disk::BLOCK_BYTES;
+use std::time::{Duration, SystemTime};
+use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES};
 use vecgraft_log::{Lease, Log, LogEntry};
-use vecgraft_model::{LogIndex, Position};
+use vecgraft_model::{Lineage, LogIndex, Position};
 use vecgraft_store::{ExportSnapshot, Store};
 use vecgraft_vectors::SaveControl;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const LOG_ENTRIES_NAME: &str = "log.entries";
+pub(crate) const ENTRY_PREFIX_BYTES: usize = 16;
 
 /// Returns whether an export can have a file of this name.
 pub fn is_backup_file_name(name: &str) -> bool {
@@ -74,6 +75,15 @@ pub fn estimate_log_bytes(log: &Log, first_index: LogIndex) -> Result<u64, Persi
 /// Appends bytes to the named file. Each file ends before the next one begins.
 type AppendBytes<'a> = dyn FnMut(&str, &[u8]) -> io::Result<()> + 'a;
 
+/// The state that an export restores.
+pub struct BackupEnd {
+    pub position: Position,
+    pub lineage: Lineage,
+    /// The state has every write that was committed before this time.
+    pub time: SystemTime,
+    pub log_end: LogEnd,
+}
+
 pub struct BackupExport<'a> {
     store: &'a Store,
     log: &'a Log,
@@ -107,13 +117,14 @@ impl<'a> BackupExport<'a> {
         })
     }
 
-    /// Returns the position of the backup, which includes every write applied before the call, and
-    /// the time at which the store had that position.
+    /// The backup includes every write applied before the call. It is valid only if the node has not
+    /// dropped the store by the end of the call, because the log may have been reset before the lease.
     pub fn write_files(
         self,
         options: &WriteOptions,
+        measure_lag: &dyn Fn() -> Duration,
         append_bytes: &mut AppendBytes,
-    ) -> Result<(Position, SystemTime, LogEnd), PersistenceError> {
+    ) -> Result<BackupEnd, PersistenceError> {
         let mut pacer = Pacer::new(self.log, options);
         let mut append_paced = |name: &str, bytes: &[u8]| {
             if self.lease.is_broken() {
@@ -133,8 +144,10 @@ impl<'a> BackupExport<'a> {
                 (info.cursor.log_index.max(1), info.redo_until)
             }
         };
-        let end_cursor = find_backup_end(self.store, redo_until)?;
-        let end_time = SystemTime::now();
+        // The store advances meanwhile, so the time is taken first.
+        let time = SystemTime::now() - measure_lag();
+        let (end_cursor, lineage) = find_backup_end(self.store, redo_until)
+            .map(|snapshot| (snapshot.get_cursor(), snapshot.get_lineage().clone()))?;
         for entries in iterate_log(self.log, first_index..=end_cursor.log_index) {
             let mut bytes = Vec::new();
             for entry in entries? {
@@ -154,7 +167,12 @@ impl<'a> BackupExport<'a> {
         let log_end = LogEnd::read(self.log, end_cursor.log_index)?;
         match self.lease.is_broken() {
             true => Err(PersistenceError::StoreReplaced),
-            false => Ok((end_cursor.position, end_time, log_end)),
+            false => Ok(BackupEnd {
+                position: end_cursor.position,
+                lineage,
+                time,
+                log_end,
+            }),
         }
     }
 }
@@ -183,10 +201,24 @@ fn export_checkpoint(
         let padding_bytes = offset.next_multiple_of(BLOCK_BYTES as u64) - offset;
         append_bytes(&name, &[0; BLOCK_BYTES][..padding_bytes as usize])?;
     }
-    for result in VectorFile::iterate_tables(store, snapshot) {
+    let mut buffer = AlignedBuffer::default();
+    'tables: for result in VectorFile::iterate_tables(store, snapshot) {
         let (file, table) = result?;
         let name = locate_file(&file.get_name());
-        table.export_file(file.slot_count, |bytes| append_bytes(&name, bytes))?;
+        let (header, steps) = (
+            table.encode_file_header(),
+            table.list_steps(file.slot_count),
+        );
+        // An upload can stall, and must not keep a dropped table in memory meanwhile.
+        drop(table);
+        append_bytes(&name, &header)?;
+        for slots in steps {
+            let bytes = match store.get_vector_table(file.table_id) {
+                Some(table) => table.export_chunk(slots, &mut buffer)?,
+                None => continue 'tables,
+            };
+            append_bytes(&name, bytes)?;
+        }
         manifest.vector_files.push(file);
     }
     manifest.end_copy(store);
@@ -196,6 +228,13 @@ fn export_checkpoint(
     Ok(manifest)
 }
 
+/// Returns the index of an entry in `log.entries`, and the sizes of its header and its record.
+pub(crate) fn decode_entry_prefix(prefix: [u8; ENTRY_PREFIX_BYTES]) -> (LogIndex, usize, usize) {
+    let prefix = u128::from_le_bytes(prefix);
+    let get_size = |shift: u32| (prefix >> shift) as u32 as usize;
+    (prefix as u64, get_size(64), get_size(96))
+}
+
 /// Replaces the log of `directory` with a durable one that holds its `log.entries`.
 pub fn import_log(directory: &Path) -> Result<Arc<Log>, PersistenceError> {
     let mut reader = BufReader::new(fs_err::File::open(directory.join(LOG_ENTRIES_NAME))?);
@@ -203,17 +242,17 @@ pub fn import_log(directory: &Path) -> Result<Arc<Log>, PersistenceError> {
         if reader.fill_buf()?.is_empty() {
             return Ok(None);
         }
-        let mut prefix = [0; 16];
+        let mut prefix = [0; ENTRY_PREFIX_BYTES];
         reader.read_exact(&mut prefix)?;
-        let prefix = u128::from_le_bytes(prefix);
-        let mut read_bytes = |byte_count: u32| {
-            let mut bytes = vec![0; byte_count as usize];
+        let (index, header_bytes, record_bytes) = decode_entry_prefix(prefix);
+        let mut read_bytes = |byte_count| {
+            let mut bytes = vec![0; byte_count];
             reader.read_exact(&mut bytes).map(|()| bytes.into())
         };
         Ok(Some(vec![LogEntry {
-            index: prefix as u64,
-            header: read_bytes((prefix >> 64) as u32)?,
-            record: read_bytes((prefix >> 96) as u32)?,
+            index,
+            header: read_bytes(header_bytes)?,
+            record: read_bytes(record_bytes)?,
         }]))
     };
     let log_directory = directory.join(LOG_DIRECTORY);

@@ -22,6 +22,7 @@ mod export;
 mod history_file;
 mod manifest_file;
 mod pacing;
+mod position_check;
 mod restore;
 mod schedule;
 mod section_file;
@@ -30,12 +31,14 @@ mod write;
 pub use backup::{check_backup_name, write_backup};
 pub use checkpoints::Checkpoints;
 pub use data_directory::{
-    ABANDONED_DIRECTORY, BACKUP_DIRECTORY, LOG_DIRECTORY, RESTORE_MARKER_NAME,
-    count_replaceable_bytes, create_disk_storage,
+    ABANDONED_DIRECTORY, BACKUP_DIRECTORY, LOG_DIRECTORY, RESTORE_MARKER_NAME, STATE_FILE_NAME,
+    count_replaceable_bytes, create_disk_storage, lock_complete_directory,
 };
 pub use error::PersistenceError;
 pub use export::{
-    BackupExport, LOG_ENTRIES_NAME, LogEnd, estimate_log_bytes, import_log, is_backup_file_name,
+    BackupEnd, BackupExport, LOG_ENTRIES_NAME, LogEnd, estimate_log_bytes, import_log,
+    is_backup_file_name,
 };
 pub use manifest_file::CheckpointInfo;
 pub use pacing::WriteOptions;
+pub use position_check::PositionCheck;

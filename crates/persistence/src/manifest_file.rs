@@ -12,7 +12,7 @@ use crate::section_file::{ChunkLocation, Section};
 use crc_fast::{CrcAlgorithm, Digest};
 use serde::{Deserialize, Serialize};
 use std::io::{self, BufWriter, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use vecgraft_disk::{is_id_name, sync_directory};
 use vecgraft_log::strip_checksum;
 use vecgraft_model::{Cursor, LogIndex, TableId};
@@ -162,11 +162,16 @@ impl CheckpointManifest {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             outcome => outcome?,
         };
+        Self::decode(&bytes, path).map(Some)
+    }
+
+    /// `path` names the file in errors.
+    pub fn decode(bytes: &[u8], path: PathBuf) -> Result<Self, PersistenceError> {
         let describe_damage = |reason: String| PersistenceError::Damaged {
             path: path.clone(),
             reason,
         };
-        let (version, body) = strip_checksum(&bytes)
+        let (version, body) = strip_checksum(bytes)
             .and_then(|content| content.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or_else(|| describe_damage("its magic number or checksum is wrong".to_owned()))?;
         let (version, expected_version) = (u32::from_le_bytes(*version), FORMAT_VERSION);
@@ -177,17 +182,15 @@ impl CheckpointManifest {
                 expected_version,
             });
         }
-        postcard::from_bytes(&[body, &[0]].concat())
-            .map(Some)
-            .map_err(|error| {
-                // postcard discards the error of the embedded snapshot manifest.
-                let snapshot = postcard::from_bytes(body)
-                    .map(|(_id, bytes): (u64, _)| Manifest::decode(bytes));
-                match snapshot {
-                    Ok(Err(error @ SnapshotError::UnsupportedVersion { .. })) => error.into(),
-                    _ => describe_damage(error.to_string()),
-                }
-            })
+        postcard::from_bytes(&[body, &[0]].concat()).map_err(|error| {
+            // postcard discards the error of the embedded snapshot manifest.
+            let snapshot =
+                postcard::from_bytes(body).map(|(_id, bytes): (u64, _)| Manifest::decode(bytes));
+            match snapshot {
+                Ok(Err(error @ SnapshotError::UnsupportedVersion { .. })) => error.into(),
+                _ => describe_damage(error.to_string()),
+            }
+        })
     }
 
     /// Makes the manifest and the names of all files durable, without changing the checkpoint.

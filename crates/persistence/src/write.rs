@@ -5,7 +5,9 @@ use crate::chunk_readers::{choose_thread_count, copy_chunks};
 use crate::manifest_file::{CheckpointManifest, VectorFile};
 use crate::pacing::Pacer;
 use crate::section_file::{Section, SectionWriter};
+use std::io;
 use std::path::Path;
+use vecgraft_model::TableId;
 use vecgraft_store::{ExportSnapshot, Store};
 use vecgraft_vectors::SaveControl;
 
@@ -14,6 +16,36 @@ pub(crate) enum VectorWrite {
     /// Updates each table's own file, which the previous checkpoint may share.
     InPlace,
     Copy,
+}
+
+/// Ends the write of a table that the store has dropped, because the writer keeps it in memory.
+struct TableControl<'a, 'b> {
+    pacer: &'a mut Pacer<'b>,
+    store: &'a Store,
+    table_id: TableId,
+}
+
+impl TableControl<'_, '_> {
+    fn check_table(&self) -> io::Result<()> {
+        let table = self.store.get_vector_table(self.table_id);
+        (table.map(drop)).ok_or_else(|| io::Error::other("the table was dropped"))
+    }
+
+    fn pace_read(&mut self, byte_count: usize) -> io::Result<()> {
+        self.pacer.pace_read(byte_count)?;
+        self.check_table()
+    }
+}
+
+impl SaveControl for TableControl<'_, '_> {
+    fn wait_for_log(&mut self) -> io::Result<()> {
+        self.pacer.wait_for_log()
+    }
+
+    fn pace_write(&mut self, byte_count: usize) -> io::Result<()> {
+        self.pacer.pace_write(byte_count)?;
+        self.check_table()
+    }
 }
 
 /// On success all files are durable, the log is durable through `redo_until`, and the manifest is
@@ -32,16 +64,27 @@ pub(crate) fn write_snapshot(
         let slot_count = file.slot_count;
         pacer.begin_step("checkpoint_write_vectors")?;
         let path = directory.join(file.get_name());
-        match vector_write {
+        let checks_vectors = pacer.checks_vectors(table.is_resident());
+        let table_id = file.table_id;
+        let mut control = TableControl {
+            pacer,
+            store,
+            table_id,
+        };
+        let mut write_table = || match vector_write {
             VectorWrite::InPlace => {
-                if pacer.checks_vectors(table.is_resident()) {
-                    table.check_saved_file(&path, |byte_count| pacer.pace_read(byte_count))?;
+                if checks_vectors {
+                    table.check_saved_file(&path, |byte_count| control.pace_read(byte_count))?;
                 }
-                table.save_file(&path, slot_count, pacer)?
+                table.save_file(&path, slot_count, &mut control)
             }
-            VectorWrite::Copy => table.write_copy(&path, slot_count, pacer)?,
+            VectorWrite::Copy => table.write_copy(&path, slot_count, &mut control),
+        };
+        match write_table() {
+            Ok(()) => manifest.vector_files.push(file),
+            Err(_) if control.check_table().is_err() => {}
+            Err(error) => return Err(error.into()),
         }
-        manifest.vector_files.push(file);
     }
     manifest.end_copy(store);
     pacer.wait_for_log()?;

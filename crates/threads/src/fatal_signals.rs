@@ -58,11 +58,15 @@ extern "C" fn report_signal(signal: c_int, info: *mut siginfo_t, _context: *mut 
         events: libc::POLLOUT,
         revents: 0,
     };
-    // SAFETY: The three calls are async-signal-safe, and each pointer is valid for the length passed.
+    // SAFETY: The calls are async-signal-safe, and each pointer is valid for the length passed.
     // `SA_RESETHAND` has restored the default action, which the raised signal takes at the return.
     unsafe {
         if libc::poll(&raw mut output, 1, WRITE_TIMEOUT_MS) == 1 {
             libc::write(output.fd, line.as_ptr().cast(), line.len());
+        }
+        // The kernel discards the raised signal in the first process of a container.
+        if libc::getpid() == 1 {
+            libc::_exit(128 + signal);
         }
         libc::raise(signal);
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use vecgraft_backup::{
     ListedBackup, Progress, Repository, RepositoryAccess, RepositoryOptions, collect_garbage,
-    describe_error, get_runtime, list_backups, restore_backup, select_expired_backups,
+    delete_expired_backups, describe_error, get_runtime, list_backups, restore_backup,
     verify_backup,
 };
 use vecgraft_client::{Connection, ConnectionOptions};
@@ -42,7 +42,7 @@ pub enum RepositoryCommand {
     Verify {
         /// [default: the latest backup]
         name: Option<String>,
-        /// Delete damaged blocks, so that the next backup uploads them again
+        /// Delete the blocks with a wrong hash, so that `list` shows their backups as unusable
         #[arg(long)]
         delete_damaged: bool,
         #[command(flatten)]
@@ -66,7 +66,7 @@ pub enum RepositoryCommand {
     },
     /// Delete the blocks that no backup needs, and with --keep the old backups first
     Prune {
-        /// Number of undamaged backups to keep for each cluster [default: all]
+        /// Number of undamaged backups to keep for each cluster, which it downloads [default: all]
         #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
         keep: Option<u32>,
         #[command(flatten)]
@@ -204,13 +204,12 @@ async fn run_repository_command(command: RepositoryCommand) -> Result<()> {
             delete_backups(repository, &names).await?;
         }
         Prune { keep, .. } => {
-            let names = match keep {
-                Some(count) => {
-                    select_expired_backups(&list_backups(repository).await?, count as usize)
-                }
-                None => Vec::new(),
-            };
-            delete_backups(repository, &names).await?;
+            if let Some(count) = keep {
+                let report = |line| println!("{line}");
+                let deletion = delete_expired_backups(repository, count as usize, progress, report);
+                report_progress(progress, deletion).await?;
+            }
+            delete_backups(repository, &[]).await?;
         }
     }
     Ok(())
@@ -249,19 +248,23 @@ fn print_backups(backups: &[ListedBackup]) {
         "NAME", "TIME", "CLUSTER", "POSITION", "SIZE", "SENT", "STATE",
     ]
     .map(String::from);
-    let rows = backups.iter().map(|ListedBackup { summary, damage }| {
-        [
-            summary.name.clone(),
-            format!("{:.0}", summary.time),
-            (summary.cluster_name.as_ref().unwrap_or(&summary.cluster_id))
-                .escape_debug()
-                .to_string(),
-            summary.position.to_string(),
-            HumanBytes(summary.total_bytes).to_string(),
-            HumanBytes(summary.sent_bytes).to_string(),
-            (damage.as_ref()).map_or("complete".into(), |damage| format!("unusable: {damage}")),
-        ]
-    });
+    let rows = backups.iter().map(
+        |ListedBackup {
+             summary, damage, ..
+         }| {
+            [
+                summary.name.clone(),
+                format!("{:.0}", summary.time),
+                (summary.cluster_name.as_ref().unwrap_or(&summary.cluster_id))
+                    .escape_debug()
+                    .to_string(),
+                summary.position.to_string(),
+                HumanBytes(summary.total_bytes).to_string(),
+                HumanBytes(summary.sent_bytes).to_string(),
+                (damage.as_ref()).map_or("complete".into(), |damage| format!("unusable: {damage}")),
+            ]
+        },
+    );
     let rows = Vec::from_iter(std::iter::once(header).chain(rows));
     let get_width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
     for row in &rows {

@@ -10,6 +10,7 @@ use crate::table::Rows;
 use crate::vector_file::HEADER_BYTES;
 use crate::{VectorError, VectorTable};
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES, BlockFile};
@@ -159,20 +160,23 @@ impl VectorTable {
         slot_count: u32,
         mut visit: impl FnMut(u64, &[u8]) -> Result<(), VectorError>,
     ) -> Result<(), VectorError> {
+        let mut buffer = AlignedBuffer::default();
+        for slots in self.list_steps(slot_count) {
+            let offset = self.layout.get_slot_offset(slots.start);
+            visit(offset, self.export_chunk(slots, &mut buffer)?)?;
+        }
+        Ok(())
+    }
+
+    /// Divides slots `0..slot_count` into arguments for [`Self::export_chunk`].
+    pub fn list_steps(&self, slot_count: u32) -> impl Iterator<Item = Range<u32>> + use<> {
         // Elements have at least 2 bytes, so every step starts at a block boundary.
         let step_slot_count = (MAX_WRITE_BLOCK_COUNT * BLOCK_BYTES)
             .div_ceil(self.layout.vector_bytes)
             .next_power_of_two()
             .clamp(BLOCK_BYTES / size_of::<u16>(), CONTIGUOUS_ROW_COUNT);
-        let mut buffer = AlignedBuffer::default();
-        for first_slot in (0..slot_count).step_by(step_slot_count) {
-            let end_slot = first_slot
-                .saturating_add(step_slot_count as u32)
-                .min(slot_count);
-            let bytes = self.export_chunk(first_slot..end_slot, &mut buffer)?;
-            visit(self.layout.get_slot_offset(first_slot), bytes)?;
-        }
-        Ok(())
+        ((0..slot_count).step_by(step_slot_count))
+            .map(move |slot| slot..slot.saturating_add(step_slot_count as u32).min(slot_count))
     }
 
     /// Writes slots `0..slot_count` to a new file that this table never changes afterwards.
@@ -195,14 +199,9 @@ impl VectorTable {
         Ok(file.sync_data()?)
     }
 
-    /// Passes the bytes of such a file to `append_bytes`, in order.
-    pub fn export_file(
-        &self,
-        slot_count: u32,
-        mut append_bytes: impl FnMut(&[u8]) -> io::Result<()>,
-    ) -> Result<(), VectorError> {
-        append_bytes(&self.layout.encode_header_block())?;
-        self.visit_steps(slot_count, |_, bytes| Ok(append_bytes(bytes)?))
+    /// Returns the bytes that precede the slots in such a file.
+    pub fn encode_file_header(&self) -> Vec<u8> {
+        self.layout.encode_header_block()
     }
 
     /// Makes a new, unused table the owner of a saved file with at least `slot_count` slots. The

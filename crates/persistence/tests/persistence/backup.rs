@@ -4,7 +4,7 @@ use crate::fixture::*;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use tempfile::TempDir;
-use vecgraft_persistence::{PersistenceError, write_backup};
+use vecgraft_persistence::PersistenceError;
 
 #[test]
 fn start_from_a_backup_at_its_position_after_the_source_is_gone() {
@@ -21,7 +21,7 @@ fn start_from_a_backup_at_its_position_after_the_source_is_gone() {
                     node.write_checkpoint();
                 }
             });
-            let outcome = write_backup(&node.store, &node.log, &backup_directory);
+            let outcome = node.write_backup(&backup_directory);
             is_finished.store(true, Ordering::SeqCst);
             outcome.unwrap()
         });
@@ -45,13 +45,7 @@ fn start_from_a_backup_at_its_position_after_the_source_is_gone() {
 fn refuse_a_backup_whose_name_exists_or_that_does_not_fit() {
     let directory = TempDir::new().unwrap();
     let node = Node::start(directory.path(), 4, Mode::Memory).unwrap();
-    let write_named_backup = |name| {
-        write_backup(
-            &node.store,
-            &node.log,
-            &directory.path().join("backups").join(name),
-        )
-    };
+    let write_named_backup = |name| node.write_backup(&directory.path().join("backups").join(name));
     write_named_backup("first").unwrap();
     assert!(matches!(
         write_named_backup("first"),
@@ -76,13 +70,9 @@ fn remove_an_unfinished_backup_at_the_start_and_keep_the_finished_ones() {
     let node = Node::start(directory.path(), 4, Mode::Memory).unwrap();
     let [finished_directory, staging_directory] =
         ["backups/first", "backups/.partial"].map(|name| directory.path().join(name));
-    write_backup(&node.store, &node.log, &finished_directory).unwrap();
-    write_backup(
-        &node.store,
-        &node.log,
-        &directory.path().join("backups/second"),
-    )
-    .unwrap();
+    node.write_backup(&finished_directory).unwrap();
+    node.write_backup(&directory.path().join("backups/second"))
+        .unwrap();
     fs_err::rename(directory.path().join("backups/second"), &staging_directory).unwrap();
     drop(node);
 

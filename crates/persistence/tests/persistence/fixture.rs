@@ -107,6 +107,13 @@ impl Node {
         (node, workload)
     }
 
+    pub fn write_backup(&self, directory: &Path) -> Result<Position, PersistenceError> {
+        let options = WriteOptions::default();
+        vecgraft_persistence::write_backup(&self.store, &self.log, directory, &options, |_, _| {
+            Ok(())
+        })
+    }
+
     pub fn write_checkpoint(&self) -> CheckpointInfo {
         let options = WriteOptions {
             is_paced: &|| false,

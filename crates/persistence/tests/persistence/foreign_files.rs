@@ -6,7 +6,7 @@ use std::thread;
 use tempfile::TempDir;
 use vecgraft_disk::TemporaryDirectory;
 use vecgraft_log::StepHook;
-use vecgraft_persistence::{Checkpoints, PersistenceError, WriteOptions, write_backup};
+use vecgraft_persistence::{Checkpoints, PersistenceError, WriteOptions};
 
 const FOREIGN_NAMES: [&str; 6] = [
     "vectors/embeddings.vectors",
@@ -115,7 +115,7 @@ fn share_a_backup_directory_with_other_nodes() {
             let backup_directory = shared_directory.path().join(seed.to_string());
             scope.spawn(move || {
                 let (node, workload) = Node::create(directory.path(), Mode::Memory, seed);
-                write_backup(&node.store, &node.log, &backup_directory).unwrap();
+                node.write_backup(&backup_directory).unwrap();
                 let restored = Node::start(&backup_directory, 3, Mode::Memory).unwrap();
                 workload.check_store(&restored.store);
             });

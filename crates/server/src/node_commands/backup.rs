@@ -20,13 +20,15 @@ pub(super) async fn start_backup(
     name: Option<String>,
 ) -> Result<Reply, CommandError> {
     let (service, node) = (get_service(server)?, &server.node);
-    let (store, log) = node.get_backup_source("BACKUP.START").await?;
+    let (store, log, is_store_replaced) = node.get_backup_source("BACKUP.START").await?;
+    let lagging_node = node.clone();
     let source = BackupSource {
         store,
         log,
         cluster_name: node.get_cluster_name().map(String::from),
         cluster_id: format!("{:016x}", node.get_cluster_id().unwrap_or_default()),
-        lag: Duration::from_millis(node.get_status().lag_ms),
+        is_store_replaced,
+        measure_lag: Box::new(move || Duration::from_millis(lagging_node.get_status().lag_ms)),
     };
     (service.start_backup(source, name).map(build_text))
         .map_err(|error| CommandError::Invalid(describe_error(&error)))

@@ -1,0 +1,21 @@
+# `prune` deleted all backups of one of two copies of a cluster
+
+Found by an independent tester (a model) of the operator's tools.
+
+## How it showed
+
+An upgrade was rehearsed on a copy of a data directory, under another name and with the same repository. The copy had the higher position, and `prune --keep 2` deleted every backup of the original.
+
+## Cause
+
+Backups were grouped by cluster id, which a copy shares.
+
+## Fix
+
+A backup expires only in favor of successors: backups with the same id and name whose lineage continues its own. A forced history is a successor only of backups that were taken before it. The name alone would not have separated unnamed copies. The manifest has the lineage as an optional field, which 0.4.0 ignores; for its manifests the id and the name decide.
+
+Cost: the last `N` backups of a history that another one has left without a force, or of a cluster before it got a name, stay until `delete` removes them.
+
+## Test
+
+`test_keep_the_backups_of_each_copy_of_a_data_directory` in `tests/storage/test_backup_faults.py`. The unit tests of `retention.rs`.
