@@ -6,7 +6,7 @@
 use crate::index::FilterIndex;
 use crate::segment::{DocumentFields, Segment, VectorOnlyDocument};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use vecgraft_model::{FieldDefinition, IndexDefinition};
 
 /// Returns whether the index of `field` has `document`, if that has a value.
@@ -48,6 +48,9 @@ impl FilterIndex {
         }
         let index = Arc::make_mut(self);
         index.definition = definition.clone();
+        let old_counts = index.allocated_counts.iter().map(|own| own.load(Relaxed));
+        let counts = (old_counts.chain(std::iter::repeat(0))).take(definition.fields.len());
+        index.allocated_counts = counts.map(AtomicU32::new).collect();
         for segment_index in 0..index.segments.len() {
             let new = index.build_segment::<VectorOnlyDocument>(segment_index, Vec::new());
             let added_bytes = new.count_field_bytes(old_field_count..definition.fields.len());

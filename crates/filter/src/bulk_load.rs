@@ -4,7 +4,9 @@ use crate::added_fields::indexes_field;
 use crate::analyzer::StopWords;
 use crate::field_types::parse_field_number;
 use crate::fingerprint::{NO_TERM, add_term, compute_fingerprint};
+use crate::growth::wait_for_large_value;
 use crate::index::FilterIndex;
+use crate::lazy_index::LazyIndex;
 use crate::numeric_index::NumericIndexBuilder;
 use crate::segment::*;
 use crate::segment_rows::{SEGMENT_ROW_COUNT, get_segment_rows};
@@ -58,20 +60,17 @@ impl OffsetSet {
 }
 
 enum FieldBuilder {
-    Terms(Box<TermIndex>, Box<TermBatch>, OffsetSet),
+    /// `None` before the first value.
+    Terms(Option<(Box<TermIndex>, Box<TermBatch>)>, OffsetSet),
     Numeric(NumericIndexBuilder, OffsetSet),
     Vector(OffsetSet),
     RequiredVector,
 }
 
 impl FieldBuilder {
-    fn new(options: &IndexOptions, definition: &FieldDefinition, is_required: bool) -> Self {
+    fn new(definition: &FieldDefinition, is_required: bool) -> Self {
         match definition.kind {
-            FieldKind::Tag { .. } | FieldKind::Text => Self::Terms(
-                Box::new(TermIndex::new(options, definition)),
-                Default::default(),
-                Default::default(),
-            ),
+            FieldKind::Tag { .. } | FieldKind::Text => Self::Terms(None, Default::default()),
             FieldKind::Numeric | FieldKind::Geo => {
                 Self::Numeric(Default::default(), Default::default())
             }
@@ -85,15 +84,21 @@ impl FieldBuilder {
     fn push_document(
         &mut self,
         definition: &FieldDefinition,
-        stop_words: &StopWords,
+        (options, stop_words): (&IndexOptions, &StopWords),
         row: u32,
         document: &impl DocumentFields,
         value: Option<&[u8]>,
     ) {
         let (identifier, offset) = (&definition.identifier, row % SEGMENT_ROW_COUNT);
         match self {
-            Self::Terms(terms, batch, present) => {
+            Self::Terms(parts, present) => {
                 if let Some(value) = value {
+                    let (terms, batch) = parts.get_or_insert_with(|| {
+                        (
+                            Box::new(TermIndex::new(options, definition)),
+                            Box::default(),
+                        )
+                    });
                     present.insert_offset(offset);
                     (terms.bounds).edit_row(row, SortPrefix::from_value(Some(value), false), true);
                     batch.begin_row(row);
@@ -102,6 +107,7 @@ impl FieldBuilder {
                         matches!(definition.kind, FieldKind::Text),
                     );
                     let mut fingerprint = NO_TERM;
+                    let _turn = wait_for_large_value(value);
                     visit_terms(&definition.kind, value, |term| {
                         terms.push_term(batch, term);
                         let hash = hash_term(term);
@@ -131,13 +137,17 @@ impl FieldBuilder {
 
     fn finish_index(self, first_row: u32) -> FieldIndex {
         match self {
-            Self::Terms(mut terms, batch, present) => {
-                terms.insert_batch(*batch);
-                FieldIndex::Terms(terms, present.to_bitmap(first_row))
+            Self::Terms(parts, present) => {
+                let terms = parts.map(|(mut terms, batch)| {
+                    terms.insert_batch(*batch);
+                    terms
+                });
+                FieldIndex::Terms(LazyIndex(terms), present.to_bitmap(first_row))
             }
-            Self::Numeric(numbers, present) => {
-                FieldIndex::Numeric(numbers.finish_index(), present.to_bitmap(first_row))
-            }
+            Self::Numeric(numbers, present) => FieldIndex::Numeric(
+                LazyIndex(numbers.finish_index()),
+                present.to_bitmap(first_row),
+            ),
             Self::Vector(present) => FieldIndex::Rows(present.to_bitmap(first_row)),
             Self::RequiredVector => FieldIndex::RequiredVector,
         }
@@ -160,17 +170,15 @@ impl FilterIndex {
         let options = &self.definition.options;
         let stop_words = StopWords::from_options(options);
         let create_builder = |(field_index, definition)| {
-            FieldBuilder::new(
-                options,
-                definition,
-                Some(field_index) == self.required_field_index,
-            )
+            FieldBuilder::new(definition, Some(field_index) == self.required_field_index)
         };
         let mut builders = Vec::from_iter(definitions.iter().enumerate().map(create_builder));
         let (mut expiries, mut expiring_offsets) =
             (NumericIndexBuilder::default(), OffsetSet::default());
-        let (key_encoder, mut key_bounds) =
-            (KeyEncoder::new(&self.definition), BlockBounds::default());
+        let (key_encoder, mut key_bounds) = (
+            KeyEncoder::new(&self.definition),
+            Box::<BlockBounds>::default(),
+        );
         let mut values = vec![None; definitions.len()];
         for (rank, &index) in order.iter().enumerate() {
             let find_later = |distance| {
@@ -189,7 +197,7 @@ impl FilterIndex {
             for ((builder, definition), &value) in builders.iter_mut().zip(definitions).zip(&values)
             {
                 let value = value.filter(|_| indexes_field(document, definition));
-                builder.push_document(definition, &stop_words, *row, document, value);
+                builder.push_document(definition, (options, &stop_words), *row, document, value);
             }
             if let Some(time) = get_expiry(document) {
                 expiries.push_value(row % SEGMENT_ROW_COUNT, time);

@@ -12,7 +12,7 @@ use crate::term::Term;
 use crate::term_batch::move_repeats;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
-use std::sync::atomic::AtomicU16;
+use std::sync::atomic::{AtomicU8, AtomicU16};
 
 /// Includes level 0, the ordinary postings.
 pub(crate) const LEVEL_COUNT: usize = 8;
@@ -100,7 +100,9 @@ pub(crate) fn list_remaining_rows<'a>(
 /// The number of words of each value, without its stop words.
 #[derive(Default)]
 pub(crate) struct Lengths {
-    column: Column<AtomicU16>,
+    /// Up to `u8::MAX`, which stands for the length in `long_lengths`.
+    column: Column<AtomicU8>,
+    long_lengths: Column<AtomicU16>,
     total_length: u64,
     /// Element `n` has the rows of length `n + 1`.
     rows_by_length: Vec<Postings>,
@@ -111,7 +113,10 @@ pub(crate) struct Lengths {
 impl Lengths {
     #[inline]
     pub fn get_length(&self, row: u32) -> u16 {
-        self.column.get_value(row % SEGMENT_ROW_COUNT)
+        match self.column.get_value(row % SEGMENT_ROW_COUNT) {
+            u8::MAX => self.long_lengths.get_value(row % SEGMENT_ROW_COUNT),
+            length => length.into(),
+        }
     }
 
     #[inline]
@@ -131,7 +136,9 @@ impl Lengths {
     #[inline]
     pub fn set_length(&mut self, row: u32, length: usize) {
         let (old_length, length) = (usize::from(self.get_length(row)), length.min(MAX_LENGTH));
-        (self.column).set_value(row % SEGMENT_ROW_COUNT, length as u16);
+        let (offset, short_length) = (row % SEGMENT_ROW_COUNT, length.min(u8::MAX.into()) as u8);
+        self.column.set_value(offset, short_length);
+        (self.long_lengths).set_value(offset, length as u16 * u16::from(short_length == u8::MAX));
         self.total_length = self.total_length + length as u64 - old_length as u64;
         self.edit_list(old_length, |rows| _ = rows.remove_row(row));
         self.edit_list(length, |rows| rows.insert_rows(&[row]));
@@ -153,6 +160,9 @@ impl Lengths {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.column.get_memory_bytes() + size_of_val(&self.rows_by_length[..]) + self.list_bytes
+        self.column.get_memory_bytes()
+            + self.long_lengths.get_memory_bytes()
+            + size_of_val(&self.rows_by_length[..])
+            + self.list_bytes
     }
 }

@@ -1,24 +1,39 @@
 //! Predicts the memory that indexing a value adds, so that a write can be refused before it commits.
 
 use crate::frequencies::LEVEL_COUNT;
+use crate::index::FilterIndex;
+use crate::numeric_index::NumericIndex;
 use crate::postings::MAX_LIST_GROWTH;
 use crate::segment::{FIELD_BYTES, visit_terms};
+use crate::segment_rows::{SEGMENT_ROW_COUNT, get_segment_index};
 use crate::term::{count_heap_bytes, hash_term};
 use crate::term_index::TermIndex;
 use crate::term_table::TERM_BYTES;
 use crate::vocabulary::VOCABULARY_TERM_BYTES;
 use hashbrown::HashMap;
+use parking_lot::{Mutex, MutexGuard};
+use std::sync::atomic::Ordering::Relaxed;
+use vecgraft_memory::get_process_memory_limit;
 use vecgraft_model::{FieldDefinition, FieldKind};
 
 /// A row's entries in a column, in buckets and in bitmaps.
-pub const VALUE_BYTES: usize = 32;
+pub const VALUE_BYTES: usize = 48;
 /// A new term, or one step of growth of a known term's list.
 const DISTINCT_TERM_BYTES: usize = 90;
 const POSTING_BYTES: usize = size_of::<u32>();
 const _: () = assert!(TERM_BYTES + VOCABULARY_TERM_BYTES <= DISTINCT_TERM_BYTES);
 const _: () = assert!(MAX_LIST_GROWTH * POSTING_BYTES <= DISTINCT_TERM_BYTES);
 /// The first allocations of one field's index.
-const FIELD_HEAP_BYTES: usize = 256;
+const FIELD_HEAP_BYTES: usize = 1024;
+/// A segment with its members, keys and expiry times, without the fields of the schema.
+const SEGMENT_BYTES: usize = 3 * (FIELD_BYTES + FIELD_HEAP_BYTES);
+/// This many rows before a segment, writes begin to pay for it. A batch that has more rows pays more
+/// than that for those.
+const SEGMENT_MARGIN_ROW_COUNT: u32 = SEGMENT_ROW_COUNT / 16;
+/// The copies of one term that exist while it is indexed, with the growth of its case folding.
+const TERM_COPY_COUNT: usize = 4;
+/// Those of all threads together may take the memory of the process divided by this.
+const TERM_COPY_DIVISOR: u64 = 16;
 /// With 2^26 bits, the count of up to 500 million distinct terms is within 1%.
 const BIT_COUNT: usize = 1 << 26;
 /// Beyond this many distinct words of one value, an occurrence in any value counts as a repetition.
@@ -28,11 +43,64 @@ pub fn has_terms(definition: &FieldDefinition) -> bool {
     matches!(definition.kind, FieldKind::Tag { .. } | FieldKind::Text)
 }
 
-/// Returns the memory of a segment with one row, without the terms of that row.
-pub fn estimate_segment_bytes(definitions: &[FieldDefinition]) -> usize {
-    let term_field_count = definitions.iter().filter(|own| has_terms(own)).count();
-    (definitions.len() + 2) * (FIELD_BYTES + FIELD_HEAP_BYTES)
-        + term_field_count * size_of::<TermIndex>()
+/// Makes the threads index values one at a time if each may be one term of a large part of the memory.
+#[inline]
+pub(crate) fn wait_for_large_value(value: &[u8]) -> Option<MutexGuard<'static, ()>> {
+    static LARGE_VALUE_LOCK: Mutex<()> = Mutex::new(());
+    const MIN_LARGE_BYTES: usize = 64 << 10;
+    let count_copied_bytes = || TERM_COPY_COUNT * value.len() * rayon::current_num_threads();
+    (value.len() >= MIN_LARGE_BYTES
+        && count_copied_bytes() as u64 > get_process_memory_limit() / TERM_COPY_DIVISOR)
+        .then(|| LARGE_VALUE_LOCK.lock())
+}
+
+/// Returns the memory of a segment with one row that has none of the `field_count` fields.
+pub fn estimate_segment_bytes(field_count: usize) -> usize {
+    SEGMENT_BYTES + field_count * (FIELD_BYTES + size_of::<u32>())
+}
+
+/// Returns the memory that the first value of a field adds to a segment, without its terms.
+pub fn estimate_first_value_bytes(definition: &FieldDefinition) -> usize {
+    match definition.kind {
+        FieldKind::Tag { .. } | FieldKind::Text => size_of::<TermIndex>() + FIELD_HEAP_BYTES,
+        FieldKind::Numeric | FieldKind::Geo => size_of::<NumericIndex>() + FIELD_HEAP_BYTES / 2,
+        FieldKind::Vector(_) => 0,
+    }
+}
+
+/// The parts of a filter index that a further row may have to allocate.
+#[derive(Clone, Copy)]
+pub struct MissingParts<'a> {
+    filter: Option<&'a FilterIndex>,
+    segment_count: usize,
+}
+
+impl<'a> MissingParts<'a> {
+    /// The row is at most `next_row`, which the other rows of its batch may raise.
+    pub fn new(filter: Option<&'a FilterIndex>, next_row: u32) -> Self {
+        Self {
+            filter,
+            segment_count: get_segment_index(next_row.saturating_add(SEGMENT_MARGIN_ROW_COUNT)) + 1,
+        }
+    }
+
+    pub fn count_segments(self) -> usize {
+        (self.segment_count).saturating_sub(self.filter.map_or(0, |own| own.segments.len()))
+    }
+
+    /// Returns the number of segments in which a value of the field would be the first.
+    pub fn count_empty_fields(self, field_index: usize) -> usize {
+        let count = (self.filter).and_then(|own| own.allocated_counts.get(field_index));
+        (self.segment_count).saturating_sub(count.map_or(0, |own| own.load(Relaxed) as usize))
+    }
+}
+
+impl FilterIndex {
+    /// Returns the memory that the index needs for the empty fields that it lacks of `field_count`.
+    pub fn estimate_added_field_bytes(&self, field_count: usize) -> usize {
+        field_count.saturating_sub(self.definition.fields.len())
+            * (self.segments.len() * FIELD_BYTES + size_of::<u32>())
+    }
 }
 
 /// Returns an upper bound of the memory of the terms of a TAG or TEXT value, in constant time. A

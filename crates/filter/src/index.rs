@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicIsize, AtomicU32, Ordering::Relaxed};
 use vecgraft_model::IndexDefinition;
 
 /// Holds one bit per row if the schema has only the required vector field. A clone shares the
@@ -19,6 +19,8 @@ pub struct FilterIndex {
     pub(crate) required_field_index: Option<usize>,
     pub(crate) segments: Vec<Arc<Segment>>,
     pub(crate) totals: Arc<Totals>,
+    /// For each field of `definition`, the segments in which it has got its first value.
+    pub(crate) allocated_counts: Arc<[AtomicU32]>,
 }
 
 #[derive(Default)]
@@ -32,6 +34,7 @@ impl FilterIndex {
     /// `required_field_index` names a VECTOR field that every member has.
     pub fn new(definition: Arc<IndexDefinition>, required_field_index: Option<usize>) -> Arc<Self> {
         Arc::new(Self {
+            allocated_counts: (definition.fields.iter().map(|_| AtomicU32::new(0))).collect(),
             definition,
             required_field_index,
             segments: Vec::new(),
@@ -39,9 +42,12 @@ impl FilterIndex {
         })
     }
 
-    /// The index must have no member among the rows of `segment`.
+    /// The index must never have had a member among the rows of `segment`.
     pub fn insert_segment(self: &mut Arc<Self>, mut segment: Segment) {
         self.reserve_row(segment.first_row);
+        (0..segment.fields.len())
+            .filter(|&field_index| segment.fields[field_index].read().is_allocated())
+            .for_each(|field_index| self.count_allocated_field(field_index));
         let Self {
             segments, totals, ..
         } = Arc::make_mut(self);
@@ -52,6 +58,12 @@ impl FilterIndex {
         (totals.document_count).fetch_add(segment.read_members().len() as isize, Relaxed);
         (totals.contested_rows.lock()).extend(std::mem::take(&mut segment.contested_rows));
         *old_segment = Arc::new(segment);
+    }
+
+    pub(crate) fn count_allocated_field(&self, field_index: usize) {
+        if let Some(count) = self.allocated_counts.get(field_index) {
+            count.fetch_add(1, Relaxed);
+        }
     }
 
     /// Adds the segments up to that of `row`. Other references to the index do not get them.
@@ -109,7 +121,9 @@ impl FilterIndex {
 
     /// Returns an estimate, in constant time.
     pub fn get_memory_bytes(&self) -> usize {
-        size_of::<(Self, Totals)>() + self.totals.memory_bytes.load(Relaxed) as usize
+        size_of::<(Self, Totals)>()
+            + size_of_val(&self.allocated_counts[..])
+            + self.totals.memory_bytes.load(Relaxed) as usize
     }
 
     /// Returns those of the members `rows`, which lie in one segment, that have a field.

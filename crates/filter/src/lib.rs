@@ -23,6 +23,7 @@ mod geo;
 pub mod growth;
 mod index;
 mod key_ranges;
+mod lazy_index;
 mod numeric_index;
 mod posting_table;
 mod postings;

@@ -21,6 +21,9 @@ pub(crate) const ABSENT_KEY: u64 = 0;
 pub(crate) const LEAST_KEY: u64 = ABSENT_KEY + 1;
 pub(crate) const ALL_KEYS: RangeInclusive<u64> = LEAST_KEY..=u64::MAX;
 
+/// Filters read it for each candidate, so it becomes an array sooner than other columns.
+type KeyColumn = Column<AtomicU64, 4>;
+
 /// Parses the value of a NUMERIC field or a bound of a query. Infinities are valid; NaN is not.
 pub fn parse_numeric(value: &[u8]) -> Option<f64> {
     let number: f64 = str::from_utf8(value).ok()?.parse().ok()?;
@@ -81,7 +84,7 @@ fn partition_into_buckets(pairs: &mut [u128]) {
 /// Collects the values of a [`NumericIndex`].
 #[derive(Default)]
 pub(crate) struct NumericIndexBuilder {
-    keys: Column<AtomicU64>,
+    keys: KeyColumn,
     offsets: Vec<u32>,
 }
 
@@ -93,7 +96,12 @@ impl NumericIndexBuilder {
         self.offsets.push(offset);
     }
 
-    pub fn finish_index(self) -> NumericIndex {
+    /// Returns `None` without a value.
+    pub fn finish_index(self) -> Option<Box<NumericIndex>> {
+        (!self.offsets.is_empty()).then(|| Box::new(self.build_index()))
+    }
+
+    fn build_index(self) -> NumericIndex {
         let mut index = NumericIndex::new();
         index.keys = self.keys;
         let mut entries = Vec::from_iter(
@@ -116,7 +124,7 @@ impl NumericIndexBuilder {
 
 /// Documents are named by their offset in the segment.
 pub(crate) struct NumericIndex {
-    keys: Column<AtomicU64>,
+    keys: KeyColumn,
     lower_bounds: Vec<u128>,
     /// An entry is an offset below a digit of its key, which spares a range from reading most keys
     /// of its outer buckets.
@@ -140,7 +148,7 @@ impl NumericIndex {
         Some(self.keys.get_value(offset)).filter(|&key| key != ABSENT_KEY)
     }
 
-    pub fn share_keys(&self) -> Option<Arc<[AtomicU64]>> {
+    pub fn share_keys(&mut self) -> Option<Arc<[AtomicU64]>> {
         self.keys.share_values()
     }
 
@@ -267,7 +275,7 @@ impl NumericIndex {
             buckets => buckets.len() * MAX_BUCKET_LENGTH,
         };
         self.keys.get_memory_bytes()
-            + self.buckets.len() * header_bytes
+            + self.buckets.capacity() * header_bytes
             + entry_count * size_of::<u32>()
     }
 }

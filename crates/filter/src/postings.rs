@@ -11,7 +11,7 @@ pub(crate) const MAX_LIST_GROWTH: usize = 16;
 /// A shorter bitmap becomes a list. The gap keeps a term from changing its form with every write.
 const MIN_BITMAP_LENGTH: u64 = 64;
 /// Approximate heap bytes of a bitmap with four containers, without its values.
-const BITMAP_OVERHEAD_BYTES: usize = 256;
+const BITMAP_OVERHEAD_BYTES: usize = 160;
 
 /// A list that is this many times as long as another is searched, and not merged with it.
 const MAX_MERGE_RATIO: usize = 8;
@@ -172,9 +172,14 @@ impl Postings {
         match self {
             Self::Single(_) => 0,
             Self::List(rows) => rows.capacity() * size_of::<u32>(),
-            Self::Bitmap(rows) => BITMAP_OVERHEAD_BYTES + rows.serialized_size(),
+            Self::Bitmap(rows) => size_of::<RoaringBitmap>() + count_bitmap_bytes(rows),
         }
     }
+}
+
+/// Returns an estimate of the heap bytes of a bitmap within one segment.
+pub(crate) fn count_bitmap_bytes(rows: &RoaringBitmap) -> usize {
+    usize::from(!rows.is_empty()) * (BITMAP_OVERHEAD_BYTES + rows.serialized_size())
 }
 
 /// Appends the index in `rows` of each row that `others` has too. Both lists ascend.

@@ -7,7 +7,9 @@
 //! In a torn copy several documents can claim one row. Such a row is *contested*: it has only terms
 //! of its current claimants, but may lack some. Every other row is exact.
 
+use crate::lazy_index::LazyIndex;
 use crate::numeric_index::NumericIndex;
+use crate::postings::count_bitmap_bytes;
 use crate::row_cache::RowCacheReference;
 use crate::segment_rows::SEGMENT_ROW_COUNT;
 use crate::sort_bounds::BlockBounds;
@@ -81,10 +83,10 @@ impl DocumentFields for VectorOnlyDocument {
 
 pub(crate) enum FieldIndex {
     /// A TAG or TEXT field, and the rows that have the field.
-    Terms(Box<TermIndex>, RoaringBitmap),
+    Terms(LazyIndex<TermIndex>, RoaringBitmap),
     /// A NUMERIC field, and the rows that have the field.
-    Numeric(NumericIndex, RoaringBitmap),
-    Keys(BlockBounds),
+    Numeric(LazyIndex<NumericIndex>, RoaringBitmap),
+    Keys(Box<BlockBounds>),
     /// The rows that have a VECTOR field, or the members.
     Rows(RoaringBitmap),
     /// A VECTOR field that every member has.
@@ -135,20 +137,32 @@ impl FieldIndex {
         }
     }
 
-    fn share_column(&self) -> Option<SharedColumn> {
+    /// Returns false for a TAG, TEXT or NUMERIC field that no row has had.
+    pub fn is_allocated(&self) -> bool {
+        !matches!(
+            self,
+            Self::Terms(LazyIndex(None), _) | Self::Numeric(LazyIndex(None), _)
+        )
+    }
+
+    fn share_column(&mut self) -> Option<SharedColumn> {
         match self {
-            Self::Terms(terms, _) => terms.share_fingerprints().map(SharedColumn::Fingerprints),
-            Self::Numeric(numbers, _) => numbers.share_keys().map(SharedColumn::Keys),
+            Self::Terms(terms, _) => terms
+                .0
+                .as_mut()?
+                .share_fingerprints()
+                .map(SharedColumn::Fingerprints),
+            Self::Numeric(numbers, _) => numbers.0.as_mut()?.share_keys().map(SharedColumn::Keys),
             Self::Keys(_) | Self::Rows(_) | Self::RequiredVector => None,
         }
     }
 
     fn get_memory_bytes(&self) -> usize {
         match self {
-            Self::Terms(terms, rows) => terms.get_memory_bytes() + rows.serialized_size(),
-            Self::Numeric(numbers, rows) => numbers.get_memory_bytes() + rows.serialized_size(),
-            Self::Keys(bounds) => bounds.get_memory_bytes(),
-            Self::Rows(rows) => rows.serialized_size(),
+            Self::Terms(terms, rows) => terms.get_memory_bytes() + count_bitmap_bytes(rows),
+            Self::Numeric(numbers, rows) => numbers.get_memory_bytes() + count_bitmap_bytes(rows),
+            Self::Keys(bounds) => size_of::<BlockBounds>() + bounds.get_memory_bytes(),
+            Self::Rows(rows) => count_bitmap_bytes(rows),
             Self::RequiredVector => 0,
         }
     }
@@ -167,12 +181,13 @@ pub struct Segment {
 }
 
 impl Segment {
-    pub(crate) fn new(segment_index: usize, fields: Vec<FieldIndex>) -> Self {
-        let share_column =
-            |field: &FieldIndex| (field.share_column()).map_or_else(OnceLock::new, OnceLock::from);
+    pub(crate) fn new(segment_index: usize, mut fields: Vec<FieldIndex>) -> Self {
+        let share_column = |field: &mut FieldIndex| {
+            (field.share_column()).map_or_else(OnceLock::new, OnceLock::from)
+        };
         Self {
             first_row: segment_index as u32 * SEGMENT_ROW_COUNT,
-            columns: fields.iter().map(share_column).collect(),
+            columns: fields.iter_mut().map(share_column).collect(),
             row_caches: fields.iter().map(|_| Mutex::default()).collect(),
             fields: fields.into_iter().map(RwLock::new).map(Arc::new).collect(),
             contested_rows: Vec::new(),

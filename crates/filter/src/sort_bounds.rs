@@ -2,20 +2,28 @@
 //!
 //! Invariant: no row's value sorts before the bound of its block. A write only lowers a bound. If it
 //! removes a value that equals the bound, the bound is *loose* until a sort has read the whole block.
+//!
+//! Blocks with few values share a bound, so the memory follows the number of values.
 
 use crate::column::Column;
 use crate::index::FilterIndex;
+use crate::lazy_index::LazyIndex;
 use crate::segment::{DocumentFields, FieldIndex};
 use crate::segment_rows::{SEGMENT_ROW_COUNT, get_segment_index};
 use std::ops::Range;
-use std::sync::atomic::AtomicU16;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use vecgraft_model::{FieldKind, IndexDefinition};
 
 /// Rows that share `row / BLOCK_ROW_COUNT` are in one block.
 pub const BLOCK_ROW_COUNT: u32 = 64;
 const SEGMENT_BLOCK_COUNT: u32 = SEGMENT_ROW_COUNT / BLOCK_ROW_COUNT;
 const MAX_TEXT_BYTES: usize = size_of::<SortPrefix>() - 1;
-const LOOSE_FLAG: u16 = 1 << 15;
+/// The first value of a block joins the newest bound if that has fewer values than this.
+const MIN_VALUE_COUNT: u8 = 32;
+/// With more values, a shared bound loses the next block that gets a value.
+const MAX_SHARED_VALUE_COUNT: u8 = 64;
+/// The values that such a block is assumed to have.
+const SEPARATED_VALUE_COUNT: u8 = 16;
 
 pub fn get_block_rows(block_index: u32) -> Range<u32> {
     block_index * BLOCK_ROW_COUNT..(block_index + 1).saturating_mul(BLOCK_ROW_COUNT)
@@ -76,19 +84,29 @@ pub enum BoundOrder {
     },
 }
 
+#[derive(Clone, Copy, Default)]
+struct BoundUsage {
+    /// Positive.
+    block_count: u16,
+    /// An estimate.
+    value_count: u8,
+    is_loose: bool,
+}
+
 /// The bounds of the blocks of one segment in one order.
 #[derive(Default)]
 pub(crate) struct BlockBounds {
-    /// By block: one more than the index of its bound, and `LOOSE_FLAG`.
+    /// By block: one more than the index of its bound.
     numbers: Column<AtomicU16>,
     bounds: Vec<SortPrefix>,
+    /// Parallel to `bounds`.
+    usages: Vec<BoundUsage>,
 }
 
 impl BlockBounds {
     #[inline]
     fn find_index(&self, block_index: u32) -> Option<usize> {
-        let number = self.numbers.get_value(block_index % SEGMENT_BLOCK_COUNT);
-        usize::from(number & !LOOSE_FLAG).checked_sub(1)
+        usize::from(self.numbers.get_value(block_index % SEGMENT_BLOCK_COUNT)).checked_sub(1)
     }
 
     #[inline]
@@ -96,35 +114,84 @@ impl BlockBounds {
         (self.find_index(block_index)).map_or(SortPrefix::MAX, |index| self.bounds[index])
     }
 
-    fn set_bound(&mut self, block_index: u32, bound: SortPrefix, is_loose: bool) {
-        let index = self.find_index(block_index).unwrap_or_else(|| {
-            if self.bounds.len() == self.bounds.capacity() {
-                self.bounds.reserve_exact(1 + self.bounds.len() / 8);
-            }
-            self.bounds.push(bound);
-            self.bounds.len() - 1
-        });
-        self.bounds[index] = bound;
-        let number = (index as u16 + 1) | (u16::from(is_loose) * LOOSE_FLAG);
-        (self.numbers).set_value(block_index % SEGMENT_BLOCK_COUNT, number);
+    fn push_bound(&mut self, bound: SortPrefix, usage: BoundUsage) {
+        if self.bounds.len() == self.bounds.capacity() {
+            self.bounds.reserve_exact(1 + self.bounds.len() / 8);
+            self.usages.reserve_exact(1 + self.bounds.len() / 8);
+        }
+        self.bounds.push(bound);
+        self.usages.push(usage);
+    }
+
+    /// Returns the index of the newest bound.
+    fn join_newest_bound(&mut self, block_index: u32) -> usize {
+        let index = self.bounds.len() - 1;
+        self.usages[index].block_count += 1;
+        (self.numbers).set_value(block_index % SEGMENT_BLOCK_COUNT, index as u16 + 1);
+        index
+    }
+
+    /// Gives a block a copy of the bound at `index` if it shares that, and returns the index of its own.
+    fn separate_block(&mut self, block_index: u32, index: usize) -> usize {
+        let usage = &mut self.usages[index];
+        if usage.block_count == 1 {
+            return index;
+        }
+        usage.block_count -= 1;
+        usage.value_count = usage.value_count.saturating_sub(SEPARATED_VALUE_COUNT);
+        usage.is_loose = true;
+        let own_usage = BoundUsage {
+            block_count: 0,
+            value_count: MIN_VALUE_COUNT,
+            is_loose: true,
+        };
+        self.push_bound(self.bounds[index], own_usage);
+        self.join_newest_bound(block_index)
+    }
+
+    /// No row of the block may sort before `least_prefix`.
+    fn raise_bound(&mut self, block_index: u32, least_prefix: SortPrefix) {
+        if let Some(index) = self.find_index(block_index) {
+            let index = self.separate_block(block_index, index);
+            self.bounds[index] = self.bounds[index].max(least_prefix);
+            self.usages[index].is_loose = false;
+        }
     }
 
     #[inline]
     pub fn edit_row(&mut self, row: u32, prefix: SortPrefix, is_insert: bool) {
-        let bound = self.get_bound(row / BLOCK_ROW_COUNT);
-        if prefix == bound || prefix < bound && is_insert {
-            self.set_bound(row / BLOCK_ROW_COUNT, prefix, !is_insert);
+        let block_index = row / BLOCK_ROW_COUNT;
+        let index = match self.find_index(block_index) {
+            Some(index)
+                if is_insert && self.usages[index].value_count >= MAX_SHARED_VALUE_COUNT =>
+            {
+                self.separate_block(block_index, index)
+            }
+            Some(index) => index,
+            None if is_insert => {
+                if (self.usages.last()).is_none_or(|last| last.value_count >= MIN_VALUE_COUNT) {
+                    self.push_bound(SortPrefix::MAX, BoundUsage::default());
+                }
+                self.join_newest_bound(block_index)
+            }
+            None => return,
+        };
+        let (bound, usage) = (&mut self.bounds[index], &mut self.usages[index]);
+        usage.value_count = (usage.value_count).saturating_add_signed(2 * i8::from(is_insert) - 1);
+        if prefix == *bound || prefix < *bound && is_insert {
+            (*bound, usage.is_loose) = (prefix, !is_insert);
         }
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.numbers.get_memory_bytes() + self.bounds.capacity() * size_of::<SortPrefix>()
+        self.numbers.get_memory_bytes()
+            + self.bounds.capacity() * (size_of::<SortPrefix>() + size_of::<BoundUsage>())
     }
 }
 
 /// The bounds of a TAG or TEXT field in ascending and in descending order.
 #[derive(Default)]
-pub(crate) struct ValueBounds(Box<[BlockBounds; 2]>);
+pub(crate) struct ValueBounds([BlockBounds; 2]);
 
 impl ValueBounds {
     /// `prefix` is that of the ascending order.
@@ -135,12 +202,7 @@ impl ValueBounds {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        size_of_val(&*self.0)
-            + self
-                .0
-                .iter()
-                .map(BlockBounds::get_memory_bytes)
-                .sum::<usize>()
+        self.0.iter().map(BlockBounds::get_memory_bytes).sum()
     }
 }
 
@@ -214,7 +276,7 @@ impl FilterIndex {
 
     pub fn has_loose_bound(&self, order: BoundOrder, block_index: u32) -> bool {
         let is_loose = |bounds: &BlockBounds| {
-            bounds.numbers.get_value(block_index % SEGMENT_BLOCK_COUNT) & LOOSE_FLAG != 0
+            (bounds.find_index(block_index)).is_some_and(|index| bounds.usages[index].is_loose)
         };
         let segment_index = get_segment_index(block_index * BLOCK_ROW_COUNT);
         self.read_bounds(order, segment_index, is_loose) == Some(true)
@@ -247,12 +309,13 @@ impl FilterIndex {
         let segment = (self.segments).get(get_segment_index(block_index * BLOCK_ROW_COUNT));
         let mut field = segment.and_then(|segment| segment.fields[field_index].try_write());
         let bounds = match field.as_deref_mut() {
-            Some(FieldIndex::Terms(terms, _)) => &mut terms.bounds.0[bounds_index],
+            Some(FieldIndex::Terms(LazyIndex(Some(terms)), _)) => &mut terms.bounds.0[bounds_index],
             Some(FieldIndex::Keys(bounds)) => bounds,
             _ => return,
         };
-        if let Some(index) = bounds.find_index(block_index) {
-            bounds.set_bound(block_index, bounds.bounds[index].max(least_prefix), false);
-        }
+        let old_bytes = bounds.get_memory_bytes();
+        bounds.raise_bound(block_index, least_prefix);
+        let added_bytes = bounds.get_memory_bytes() as isize - old_bytes as isize;
+        self.totals.memory_bytes.fetch_add(added_bytes, Relaxed);
     }
 }

@@ -16,7 +16,7 @@ const POSTING_BYTES: usize = 12;
 const TERM_BYTES: usize = 112;
 /// All batches together may take the memory of the process divided by this.
 const PROCESS_MEMORY_DIVISOR: u64 = 32;
-/// A batch updates `TOTAL_BYTES` each time that it has this many more postings.
+/// A batch updates `TOTAL_BYTES` each time that it has this many more postings, and at each long term.
 const CHARGE_POSTING_COUNT: usize = 1024;
 /// A term of up to this length is compared as one integer.
 const MAX_SHORT_TERM_BYTES: usize = 12;
@@ -190,12 +190,12 @@ impl TermBatch {
         }
     }
 
-    /// Call it after each term.
+    /// Call it after each `term`.
     #[inline]
-    pub fn is_full(&mut self) -> bool {
+    pub fn is_full(&mut self, term: &[u8]) -> bool {
         let posting_count = self.postings.len();
         let byte_count = POSTING_BYTES * posting_count + TERM_BYTES * self.keys.len();
-        posting_count.is_multiple_of(CHARGE_POSTING_COUNT)
+        (posting_count.is_multiple_of(CHARGE_POSTING_COUNT) || term.len() > TERM_BYTES)
             && !(self.charge.raise_to(byte_count + self.heap_bytes)
                 && posting_count < MAX_POSTING_COUNT)
     }

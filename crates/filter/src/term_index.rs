@@ -124,7 +124,7 @@ impl TermIndex {
         self.fingerprints.set_value(offset, fingerprint);
     }
 
-    pub fn share_fingerprints(&self) -> Option<Arc<[AtomicU16]>> {
+    pub fn share_fingerprints(&mut self) -> Option<Arc<[AtomicU16]>> {
         self.fingerprints.share_values()
     }
 
@@ -162,7 +162,7 @@ impl TermIndex {
     #[inline]
     pub fn push_term(&mut self, batch: &mut TermBatch, term: &[u8]) {
         batch.push_term(term);
-        if batch.is_full() {
+        if batch.is_full(term) {
             self.insert_batch(batch.take_terms());
         }
     }
@@ -194,8 +194,7 @@ impl TermIndex {
 
     /// Returns an estimate, in constant time.
     pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>()
-            + self.table.get_memory_bytes()
+        self.table.get_memory_bytes()
             + self.vocabulary.get_memory_bytes()
             + self.fingerprints.get_memory_bytes()
             + self.bounds.get_memory_bytes()

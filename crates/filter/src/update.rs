@@ -6,16 +6,21 @@
 use crate::added_fields::get_indexed_value;
 use crate::analyzer::StopWords;
 use crate::field_types::parse_field_number;
+use crate::growth::wait_for_large_value;
 use crate::index::FilterIndex;
+use crate::numeric_index::NumericIndex;
 use crate::segment::*;
 use crate::segment_rows::{SEGMENT_ROW_COUNT, get_segment_index};
 use crate::sort_bounds::{KeyEncoder, SortPrefix};
-use crate::term_index::PostingEdit;
+use crate::term_index::{PostingEdit, TermIndex};
 use crate::word_order::WordHashes;
 use rayon::prelude::*;
 use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_model::{FieldDefinition, FieldKind};
+
+/// Bounds the memory of the list of tasks, which would have one for each field of each filter index.
+const MAX_TASK_COUNT: usize = 4096;
 
 /// Bounds the holds of a lock by a writer. Tests shorten them, and read between them.
 pub trait HoldPolicy: Sync {
@@ -62,8 +67,19 @@ pub fn update_filters<'a, Document: DocumentFields + Sync + 'a>(
                 updates,
                 policy,
             }));
+            if tasks.len() >= MAX_TASK_COUNT {
+                run_tasks(&mut tasks, is_parallel);
+            }
         }
     }
+    run_tasks(&mut tasks, is_parallel);
+}
+
+/// Empties `tasks`.
+fn run_tasks<Document: DocumentFields + Sync>(
+    tasks: &mut Vec<FieldTask<Document>>,
+    is_parallel: bool,
+) {
     // A waiting writer blocks new readers, so a field that is being read comes last.
     let run_if_free = |task: &FieldTask<_>| {
         let is_free = !task.segment.fields[task.field_index].is_locked();
@@ -76,6 +92,7 @@ pub fn update_filters<'a, Document: DocumentFields + Sync + 'a>(
         tasks.retain(|task| !run_if_free(task));
         tasks.iter().for_each(FieldTask::update_field);
     }
+    tasks.clear();
 }
 
 /// Inserts or removes what a TAG or TEXT field stores of one value beside its postings.
@@ -145,7 +162,13 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
     }
 
     fn edit_field(&self, edit: impl FnOnce(&mut FieldIndex)) {
-        let added_bytes = self.segment.edit_field(self.field_index, edit);
+        let added_bytes = self.segment.edit_field(self.field_index, |field| {
+            let was_allocated = field.is_allocated();
+            edit(field);
+            if field.is_allocated() != was_allocated {
+                self.index.count_allocated_field(self.field_index);
+            }
+        });
         if added_bytes != 0 {
             (self.index.totals.memory_bytes).fetch_add(added_bytes, Relaxed);
         }
@@ -205,6 +228,7 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
             let FieldIndex::Numeric(numbers, present_rows) = field else {
                 unreachable!("field_index {} must name a NUMERIC field", self.field_index);
             };
+            let numbers = (numbers.0).get_or_insert_with(|| Box::new(NumericIndex::new()));
             (edits.iter()).for_each(|&(offset, number)| numbers.set_value(offset, number));
             for &(offset, number) in edits {
                 match number {
@@ -222,6 +246,9 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
                 let FieldIndex::Terms(terms, _) = field else {
                     unreachable!("field_index {} must have terms", self.field_index);
                 };
+                let terms = terms.0.get_or_insert_with(|| {
+                    Box::new(TermIndex::new(&self.index.definition.options, definition))
+                });
                 for value in &*values {
                     (terms.word_orders).prefetch_hashes(value.row % SEGMENT_ROW_COUNT);
                     terms.lengths.prefetch_length(value.row);
@@ -246,7 +273,7 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
         {
             for (value, is_insert) in [(old_value, false), (new_value, true)] {
                 let Some(value) = value else { continue };
-                let mut hashes = WordHashes::default();
+                let (mut hashes, turn) = (WordHashes::default(), wait_for_large_value(value));
                 let stop_words = (is_insert && definition.kind == FieldKind::Text)
                     .then(|| &**stop_words.get_or_insert_with(|| StopWords::from_options(options)));
                 visit_terms(&definition.kind, value, |term| {
@@ -266,6 +293,9 @@ impl<'a, Document: DocumentFields> FieldTask<'a, Document> {
                     prefix,
                     hashes,
                 });
+                if turn.is_some() {
+                    flush_edits(&mut edits, &mut values);
+                }
             }
         }
         if edits.len() + values.len() > 0 {

@@ -6,9 +6,9 @@
 use crate::analyzer::StopWords;
 use crate::column::Column;
 use crate::term::Term;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU16, AtomicU32, AtomicU64};
 
-/// A longer value has no hashes.
+/// A longer value has no hashes, and neither has a single word.
 pub(crate) const MAX_WORD_COUNT: usize = u32::BITS as usize;
 const CHUNK_BYTES: usize = size_of::<u64>();
 const NO_WORD: u8 = 0;
@@ -60,30 +60,40 @@ impl WordHashes {
     }
 }
 
-/// Column `n` has chunk `n` of the hashes of each row that has that many.
+/// The hashes of a row are in the narrowest of these that can hold them.
 #[derive(Default)]
-pub(crate) struct WordOrders(Vec<Column<AtomicU64>>);
+pub(crate) struct WordOrders {
+    pairs: Column<AtomicU16>,
+    quadruples: Column<AtomicU32>,
+    /// Column `n` has chunk `n` of the hashes of each row that has that many.
+    chunks: Vec<Column<AtomicU64>>,
+}
 
 impl WordOrders {
     #[inline]
     pub fn set_hashes(&mut self, offset: u32, hashes: &WordHashes) {
-        let is_complete = hashes.word_count <= MAX_WORD_COUNT;
-        for (index, &chunk) in hashes.bytes.as_chunks().0.iter().enumerate() {
-            let chunk = u64::from(is_complete) * u64::from_le_bytes(chunk);
-            if index == self.0.len() {
+        let chunks = hashes.bytes.as_chunks().0;
+        let (first_chunk, word_count) = (u64::from_le_bytes(chunks[0]), hashes.word_count);
+        (self.pairs).set_value(offset, first_chunk as u16 * u16::from(word_count == 2));
+        let is_quadruple = (3..=4).contains(&word_count);
+        (self.quadruples).set_value(offset, first_chunk as u32 * u32::from(is_quadruple));
+        let has_chunks = (5..=MAX_WORD_COUNT).contains(&word_count);
+        for (index, &chunk) in chunks.iter().enumerate() {
+            let chunk = u64::from(has_chunks) * u64::from_le_bytes(chunk);
+            if index == self.chunks.len() {
                 if chunk == 0 {
                     return;
                 }
-                self.0.reserve_exact(1);
-                self.0.push(Column::default());
+                self.chunks.reserve_exact(1);
+                self.chunks.push(Column::default());
             }
-            self.0[index].set_value(offset, chunk);
+            self.chunks[index].set_value(offset, chunk);
         }
     }
 
     #[inline]
     pub fn prefetch_hashes(&self, offset: u32) {
-        (self.0.iter()).for_each(|column| column.prefetch_value(offset));
+        (self.chunks.iter()).for_each(|column| column.prefetch_value(offset));
     }
 
     /// Returns whether a row that has all words of `phrase` has them consecutively, or `None` if only
@@ -91,14 +101,16 @@ impl WordOrders {
     #[inline]
     pub fn check_phrase(&self, offset: u32, phrase: &[Term]) -> Option<bool> {
         let mut hashes = WordHashes::default();
-        for (chunk, column) in hashes.bytes.as_chunks_mut().0.iter_mut().zip(&self.0) {
+        for (chunk, column) in hashes.bytes.as_chunks_mut().0.iter_mut().zip(&self.chunks) {
             *chunk = column.get_value(offset).to_le_bytes();
             if chunk[CHUNK_BYTES - 1] == NO_WORD {
                 break;
             }
         }
         if hashes.bytes[0] == NO_WORD {
-            return None;
+            let word = self.quadruples.get_value(offset) | u32::from(self.pairs.get_value(offset));
+            let bytes = (word != 0).then(|| word.to_le_bytes())?;
+            hashes.bytes[..bytes.len()].copy_from_slice(&bytes);
         }
         // The positions that can follow the words so far.
         let (mut next_positions, mut is_certain) = (u64::MAX, true);
@@ -112,7 +124,14 @@ impl WordOrders {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        size_of_val(&self.0[..]) + self.0.iter().map(Column::get_memory_bytes).sum::<usize>()
+        self.pairs.get_memory_bytes()
+            + self.quadruples.get_memory_bytes()
+            + size_of_val(&self.chunks[..])
+            + self
+                .chunks
+                .iter()
+                .map(Column::get_memory_bytes)
+                .sum::<usize>()
     }
 }
 

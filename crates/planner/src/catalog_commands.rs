@@ -22,6 +22,14 @@ impl BatchPlan<'_> {
         self.overlay.catalog.to_mut()
     }
 
+    /// Call it before the catalog gets `definition`. The record carries the whole catalog.
+    fn charge_catalog(&mut self, definition: &IndexDefinition) {
+        self.charge.record_bytes += count_encoded_bytes(definition);
+        if !self.changes_indexes() {
+            self.charge.record_bytes += count_encoded_bytes(&*self.overlay.catalog);
+        }
+    }
+
     /// As in Redis, it drops the indexes too. No key keeps its version.
     pub(crate) fn flush_all(&mut self) -> Reply {
         self.pending_versions.clear();
@@ -60,6 +68,7 @@ impl BatchPlan<'_> {
             MAX_INDEX_COUNT,
         )?;
         check_definition(&self.overlay.catalog, definition, &definition.fields)?;
+        self.charge_catalog(definition);
         let catalog = self.edit_catalog();
         catalog.version += 1;
         let create_table = |field: &FieldDefinition| {
@@ -102,11 +111,16 @@ impl BatchPlan<'_> {
                 field
             }));
         check_definition(catalog, &definition, fields)?;
+        let state = self.overlay.state;
+        let old_bytes = state.estimate_added_field_bytes(&catalog.indexes[index_number]);
+        self.charge_catalog(&definition);
         let catalog = self.edit_catalog();
         catalog.schema_version = schema_version;
         let index = &mut catalog.indexes[index_number];
         index.table_ids.resize(definition.fields.len(), None);
         index.definition = Arc::new(definition);
+        let added_bytes = state.estimate_added_field_bytes(index) - old_bytes;
+        self.charge.growth_bytes += added_bytes;
         Ok(Reply::OK)
     }
 

@@ -4,22 +4,17 @@
 //! are counted only if that estimate would refuse a write.
 
 use crate::BatchPlan;
-use hashbrown::HashSet;
 use smallvec::SmallVec;
-use std::hash::BuildHasher;
 use std::ops::{Add, Range, Sub};
-use vecgraft_filter::growth::{
-    TermCounter, VALUE_BYTES, bound_term_bytes, estimate_segment_bytes, has_terms,
-};
+use vecgraft_filter::growth::has_terms;
 use vecgraft_graph::count_fine_row_bytes;
 use vecgraft_model::{FieldDefinition, FieldKind, VectorAlgorithm};
 use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::decoded_document::DecodedDocument;
 use vecgraft_state::document::Document;
-use vecgraft_state::keyspace::FilterId;
 use vecgraft_state::overlay::Entry;
 use vecgraft_state::payload::{MAX_SLOT_BYTES, MIN_SLOT_BYTES, choose_slot_bytes};
-use vecgraft_state::table::MIN_TABLE_BYTES;
+use vecgraft_state::row_growth::{RowTarget, SharedGrowth};
 
 /// Length prefixes and flags of a document, and of a field.
 const DOCUMENT_OVERHEAD_BYTES: usize = 8;
@@ -86,15 +81,6 @@ impl Sub for Charge {
     }
 }
 
-/// What several rows of one filter index share, and so pay for once.
-#[derive(Default)]
-struct SharedMemory {
-    filter_ids: HashSet<FilterId>,
-    terms: TermCounter,
-    /// Counting stops beyond this estimate.
-    max_bytes: usize,
-}
-
 impl BatchPlan<'_> {
     /// Puts an entry into the record. Call it after each change of the entry's document.
     pub(crate) fn mark_written(&mut self, entry_index: usize) {
@@ -129,16 +115,13 @@ impl BatchPlan<'_> {
     /// Replaces the growth of some entries by one that follows from their distinct terms. A result
     /// above `max_bytes` may be too low.
     pub(crate) fn refine_growth(&mut self, entry_indexes: Range<usize>, max_bytes: usize) {
-        let mut shared = SharedMemory {
-            max_bytes,
-            ..SharedMemory::default()
-        };
+        let mut shared = SharedGrowth::new(max_bytes);
         for entry_index in entry_indexes {
             let entry = &self.overlay.entries[entry_index];
             if entry.is_written {
-                let old_term_bytes = shared.terms.estimate_bytes();
+                let old_term_bytes = shared.estimate_term_bytes();
                 let mut charge = self.estimate_charge(entry, Some(&mut shared));
-                charge.growth_bytes += shared.terms.estimate_bytes().saturating_sub(old_term_bytes);
+                charge.growth_bytes += shared.estimate_term_bytes().saturating_sub(old_term_bytes);
                 self.replace_charge(entry_index, charge);
             }
         }
@@ -146,7 +129,7 @@ impl BatchPlan<'_> {
 
     /// Counts the whole document, to which every node expands a patch, and one copy of a new vector for
     /// each table that receives it. With `shared`, the result leaves out the terms.
-    fn estimate_charge(&self, entry: &Entry, mut shared: Option<&mut SharedMemory>) -> Charge {
+    fn estimate_charge(&self, entry: &Entry, mut shared: Option<&mut SharedGrowth>) -> Charge {
         let mut charge = Charge {
             record_bytes: NODE_BYTES * entry.stored_node_count,
             ..Charge::default()
@@ -174,7 +157,11 @@ impl BatchPlan<'_> {
             let is_new_member = !(entry.stored).is_some_and(|old| old.is_member(index.id));
             charge.joined_index_count += usize::from(is_new_member);
             // Each filter index that has the document, and whether its row there is new.
-            let mut rows = SmallVec::<[(FilterId, bool); 2]>::new();
+            let (state, mut rows) = (
+                self.overlay.state,
+                SmallVec::<[(RowTarget, bool); 2]>::new(),
+            );
+            let (first_table_id, mut has_first_node) = (index.find_first_table(), false);
             for (definition, table_id) in index.definition.fields.iter().zip(&index.table_ids) {
                 let (FieldKind::Vector(options), &Some(table_id)) = (&definition.kind, table_id)
                 else {
@@ -185,7 +172,8 @@ impl BatchPlan<'_> {
                 };
                 let field = &document.fields[field_index];
                 let is_new = !(field.references.iter()).any(|other| other.table_id == table_id);
-                rows.push((FilterId::Node(table_id), is_new));
+                rows.push((state.describe_node_row(index, table_id), is_new));
+                has_first_node |= first_table_id == Some(table_id);
                 if is_new {
                     charge.inserted_node_count += 1;
                     let vector_bytes = options.format.get_byte_count();
@@ -201,21 +189,21 @@ impl BatchPlan<'_> {
                     }
                 }
             }
-            let first_table_id = index.find_first_table();
-            if first_table_id.is_none_or(|id| !rows.iter().any(|row| row.0 == FilterId::Node(id))) {
+            if !has_first_node {
                 let had_node =
                     (entry.stored.filter(|_| entry.stored_node_count > 0)).is_some_and(|old| {
                         first_table_id
                             .and_then(|id| old.find_node_slot(id))
                             .is_some()
                     });
-                let location = self.overlay.state.keyspace.layout.locate_key(entry.key);
-                let filter_id = FilterId::Slot(location.stripe_index, index.id);
-                rows.push((filter_id, is_new_member || had_node));
+                rows.push((
+                    state.describe_slot_row(index, entry.key),
+                    is_new_member || had_node,
+                ));
             }
             for row in rows {
                 let shared = shared.as_deref_mut();
-                charge = charge + self.estimate_row(entry.stored, document, index, row, shared);
+                charge = charge + estimate_row(entry.stored, document, index, row, shared);
             }
         }
         // A loaded payload counts among the fields, because all of it may move to new slots.
@@ -235,68 +223,37 @@ impl BatchPlan<'_> {
         charge.growth_bytes += KEY_MEMORY_BYTES + document_bytes.saturating_sub(old_bytes);
         charge
     }
+}
 
-    fn estimate_row(
-        &self,
-        stored: Option<Document>,
-        document: &DecodedDocument,
-        index: &IndexEntry,
-        (filter_id, is_new_row): (FilterId, bool),
-        mut shared: Option<&mut SharedMemory>,
-    ) -> Charge {
-        let (definitions, mut charge) = (&index.definition.fields, Charge::default());
-        charge.growth_bytes = VALUE_BYTES;
-        if is_new_row && (shared.as_mut()).is_none_or(|shared| shared.filter_ids.insert(filter_id))
-        {
-            charge.growth_bytes += self.estimate_first_row_bytes(filter_id, definitions);
-        }
-        let stored_version = stored
-            .filter(|_| document.schema_version > 0)
-            .map_or(0, Document::get_schema_version);
-        let is_added = |field: &FieldDefinition| field.options.schema_version > stored_version;
-        // A value that no command has replaced still borrows from the stored document.
-        let stored_range = stored.map_or(&[][..], Document::get_bytes).as_ptr_range();
-        for (field_index, definition) in definitions.iter().enumerate() {
-            let Some(value) = (document.find_field(&definition.identifier))
-                .and_then(|field| field.value.as_deref())
-                .filter(|value| {
-                    is_new_row || is_added(definition) || !stored_range.contains(&value.as_ptr())
-                })
-            else {
-                continue;
-            };
-            charge.growth_bytes += VALUE_BYTES;
-            if has_terms(definition) {
-                charge.text_bytes += value.len();
-                match &mut shared {
-                    None => charge.growth_bytes += bound_term_bytes(value.len()),
-                    Some(shared) if shared.terms.estimate_bytes() > shared.max_bytes => {}
-                    Some(shared) => {
-                        let hash = shared
-                            .filter_ids
-                            .hasher()
-                            .hash_one((filter_id, field_index));
-                        shared.terms.add_value(hash, &definition.kind, value);
-                    }
-                }
-            }
-        }
-        charge
-    }
-
-    /// Returns the fixed memory of a filter index, and of its table, unless they have it already.
-    fn estimate_first_row_bytes(&self, id: FilterId, definitions: &[FieldDefinition]) -> usize {
-        let (state, segment_bytes) = (self.overlay.state, estimate_segment_bytes(definitions));
-        match id {
-            FilterId::Node(table_id) => match state.find_table(table_id) {
-                Some(table) if table.get_slot_count() > 0 => 0,
-                _ => segment_bytes + MIN_TABLE_BYTES as usize,
-            },
-            FilterId::Slot(stripe_index, index_id) => {
-                let stripe = &state.keyspace.stripes[stripe_index as usize];
-                segment_bytes * usize::from(stripe.find_slot_filter(index_id).is_none())
-            }
-        }
+fn estimate_row(
+    stored: Option<Document>,
+    document: &DecodedDocument,
+    index: &IndexEntry,
+    (target, is_new_row): (RowTarget, bool),
+    shared: Option<&mut SharedGrowth>,
+) -> Charge {
+    let stored_version = stored
+        .filter(|_| document.schema_version > 0)
+        .map_or(0, Document::get_schema_version);
+    let is_added = |field: &FieldDefinition| field.options.schema_version > stored_version;
+    // A value that no command has replaced still borrows from the stored document.
+    let stored_range = stored.map_or(&[][..], Document::get_bytes).as_ptr_range();
+    let (definitions, mut text_bytes) = (index.definition.fields.iter().enumerate(), 0);
+    let values = definitions.filter_map(|(field_index, definition)| {
+        let value = (document
+            .find_field(&definition.identifier)?
+            .value
+            .as_deref())
+        .filter(|value| {
+            is_new_row || is_added(definition) || !stored_range.contains(&value.as_ptr())
+        })?;
+        text_bytes += value.len() * usize::from(has_terms(definition));
+        Some((field_index, value))
+    });
+    Charge {
+        growth_bytes: target.estimate_growth(is_new_row, values, shared),
+        text_bytes,
+        ..Charge::default()
     }
 }
 

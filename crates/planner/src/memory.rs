@@ -93,6 +93,11 @@ impl Planner {
         memory.is_exhausted().then(|| memory.describe_use())
     }
 
+    /// Returns the growth with which the records that are not applied yet were charged.
+    pub fn get_pending_growth_bytes(&self, store: &Store) -> usize {
+        (self.memory.sum_pending_charges(&store.state.read())).growth_bytes
+    }
+
     pub fn set_node_limits(&mut self, limits: NodeLimits) {
         self.memory.node_limits = limits;
         if limits.spare_disk_bytes >= DISK_ALLOWANCE_BYTES {

@@ -4,6 +4,7 @@ use crate::view::{DOCUMENT_GROUP_SIZE, NODE_PARTITION_INDEX, RowLayout, RowSets}
 use bytes::Bytes;
 use vecgraft_model::Filter;
 use vecgraft_state::Store;
+use vecgraft_state::keyspace::SlotAddress;
 use vecgraft_state::pin::{ReadError, UndoReader};
 
 /// `INKEYS` is an operand of the outermost conjunction.
@@ -37,11 +38,14 @@ pub(crate) fn locate_listed_keys(
             rows[NODE_PARTITION_INDEX].extend(node.map(|node| node.0));
             let location = layout.shards.locate_key(key);
             let documents = state.keyspace.stripes[location.stripe_index as usize].get_documents();
-            if let Some(slots) = rows.get_mut(1 + location.stripe_index as usize) {
-                slots.extend(
-                    (documents.find_document(location.stripe_hash, key))
-                        .map(|(slot_index, _)| slot_index),
-                );
+            if let Some((slot_index, _)) = documents.find_document(location.stripe_hash, key) {
+                let address = layout.locate_address(SlotAddress {
+                    stripe_index: location.stripe_index,
+                    slot_index,
+                });
+                if let Some(slots) = rows.get_mut(address.partition_index) {
+                    slots.insert(address.row);
+                }
             }
         }
     }

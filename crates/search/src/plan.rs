@@ -61,7 +61,7 @@ pub(crate) struct SearchPlan {
     pub is_ranked: bool,
     /// That of the row field, unless the search is an unfiltered KNN, which seldom needs it.
     pub node_filter: Option<Arc<FilterIndex>>,
-    /// By stripe, from the first use on.
+    /// By stripe group, from the first use on.
     slot_filters: OnceLock<Vec<Option<Arc<FilterIndex>>>>,
     /// For `filter`.
     charge: ReplyCharge,
@@ -224,7 +224,7 @@ impl SearchPlan {
         self.clauses[self.filter.get_ranges().len()].fine_distances = None;
     }
 
-    /// Returns the filter index of the documents without a vector in each stripe.
+    /// Returns the filter index of the documents without a vector in each stripe group.
     pub fn share_slot_filters(
         &self,
         store: &Store,
@@ -234,8 +234,8 @@ impl SearchPlan {
         }
         let state = store.state.read();
         self.find_index(&state)?;
-        let stripes = state.keyspace.stripes.iter();
-        let filters = stripes.map(|stripe| stripe.share_slot_filter(self.index_id));
+        let groups = state.keyspace.slot_filters.iter();
+        let filters = groups.map(|group| group.find_filter(self.index_id).cloned());
         Ok(self.slot_filters.get_or_init(|| filters.collect()))
     }
 

@@ -1,7 +1,7 @@
 //! The order of a search that has no distance and no `SORTBY`, which is equal on every node.
 //!
 //! Few matches are ordered by key. Of more, those with the row field come first, by `SlotIndex`, and the
-//! others follow by key hash. Stripes are ranges of that hash, so a page reads only its own stripes.
+//! others follow by key hash. Stripes and their groups are ranges of that hash, so a page reads only its own.
 
 use crate::selection::Selection;
 use crate::view::{NODE_PARTITION_INDEX, RowLayout, SegmentId};
@@ -44,7 +44,7 @@ impl Search<'_> {
         };
         let mut first_rank = 0;
         let segments = selection.matches.list_counts();
-        // The order of a stripe does not follow its rows, so its segments are listed together.
+        // The order of a group does not follow its rows, so its segments are listed together.
         let is_same_stripe = |(left, _): &(SegmentId, _), (right, _): &(SegmentId, _)| {
             left.partition_index == right.partition_index
                 && left.partition_index != NODE_PARTITION_INDEX
@@ -65,7 +65,7 @@ impl Search<'_> {
             let (partition_index, listed) =
                 (segments[0].0.partition_index, &mut selection.matches.listed);
             let rows = &(segments.iter().filter_map(|(id, _)| listed.0.remove(id))).union();
-            let get_id = |slot_index| layout.get_slot_id(partition_index, slot_index);
+            let get_id = |row| layout.get_slot_id(partition_index, row);
             let document_ids = match partition_index {
                 NODE_PARTITION_INDEX => {
                     let nodes = rows.iter().skip(local_ranks.start).take(local_ranks.len());
@@ -117,19 +117,29 @@ impl Search<'_> {
         Ok(labels.into_iter().zip(nodes).map(get_owner).collect())
     }
 
-    /// Returns those of one stripe's documents that have the given `ranks` by key hash and key. It
+    /// Returns those of one group's documents that have the given `ranks` by key hash and key. It
     /// selects by the hashes that the slots hold, and reads only the selected documents.
     pub(crate) fn rank_by_key_hash(
         &mut self,
         layout: RowLayout,
-        document_ids: impl Iterator<Item = DocumentId>,
+        document_ids: impl Iterator<Item = DocumentId> + Clone,
         ranks: Range<usize>,
     ) -> Result<Vec<DocumentId>, ReadError> {
+        let get_stripe_index = |id| layout.shards.get_slot_address(id).stripe_index as usize;
+        let mut first_ranks = vec![0; layout.shards.get_stripe_count() + 1];
+        (document_ids.clone()).for_each(|id| first_ranks[get_stripe_index(id) + 1] += 1);
+        (1..first_ranks.len()).for_each(|index| first_ranks[index] += first_ranks[index - 1]);
+        let find_stripe_index = |rank| first_ranks.partition_point(|&first| first <= rank) - 1;
+        let stripe_indexes = find_stripe_index(ranks.start)..=find_stripe_index(ranks.end - 1);
+        let first_rank = first_ranks[*stripe_indexes.start()];
+        let ranks = ranks.start - first_rank..ranks.end - first_rank;
+        let document_ids =
+            document_ids.filter(|&id| stripe_indexes.contains(&get_stripe_index(id)));
         let mut entries = Vec::from_iter(document_ids.map(|document_id| (0, document_id)));
         for slice in entries.chunks_mut(SLICE_ROW_COUNT) {
             let state = self.undo.lock_state(self.store)?;
-            for (stripe_hash, document_id) in slice {
-                *stripe_hash = if self.undo.is_changed(*document_id) {
+            for (hash, document_id) in slice {
+                let stripe_hash = if self.undo.is_changed(*document_id) {
                     let key = get_matching_key(self.undo.get_document(&state, *document_id));
                     layout.shards.locate_key(key).stripe_hash
                 } else {
@@ -137,6 +147,8 @@ impl Search<'_> {
                     let stripe = &state.keyspace.stripes[address.stripe_index as usize];
                     stripe.get_documents().get_stripe_hash(address.slot_index)
                 };
+                *hash =
+                    (get_stripe_index(*document_id) as u64) << u32::BITS | u64::from(stripe_hash);
             }
         }
         let mut select_hash = |rank| {
@@ -147,7 +159,7 @@ impl Search<'_> {
         };
         let (last_hash, first_hash) = (select_hash(ranks.end - 1), select_hash(ranks.start));
         let earlier_count = entries.iter().filter(|entry| entry.0 < first_hash).count();
-        entries.retain(|(stripe_hash, _)| (first_hash..=last_hash).contains(stripe_hash));
+        entries.retain(|(hash, _)| (first_hash..=last_hash).contains(hash));
         let mut keyed_ids = Vec::with_capacity(entries.len());
         (self.undo).visit_documents(
             self.store,

@@ -3,7 +3,7 @@
 //! The documents that a search considers are divided into *partitions*, each with one filter index:
 //! - Partition 0 has those with a value in the search's *row field*: the field of its KNN clause, or
 //!   else the index's first vector field. Its rows are that field's `SlotIndex`s.
-//! - Without a KNN clause, partition `1 + s` has the other documents of stripe `s`, by slot index.
+//! - Without a KNN clause, partition `1 + g` has the other documents of stripe group `g`, by `SlotRow`.
 
 use crate::plan::{SearchPlan, VectorClause};
 use crate::range::RangeMatches;
@@ -18,7 +18,7 @@ use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_state::cancellation::{check_cancellation, describe_cancellation};
 use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::document::Document;
-use vecgraft_state::keyspace::{DocumentId, ShardLayout, SlotAddress};
+use vecgraft_state::keyspace::{DocumentId, ShardLayout, SlotAddress, SlotRow};
 use vecgraft_state::store::State;
 
 pub(crate) const NODE_PARTITION_INDEX: usize = 0;
@@ -75,7 +75,7 @@ impl RowLayout {
     pub fn new(knn_clause: Option<&VectorClause>, index: &IndexEntry, shards: ShardLayout) -> Self {
         let (table_id, partition_count) = match knn_clause {
             Some(knn_clause) => (Some(knn_clause.table.id), 1),
-            None => (index.find_first_table(), 1 + shards.get_stripe_count()),
+            None => (index.find_first_table(), 1 + shards.get_group_count()),
         };
         Self {
             shards,
@@ -103,10 +103,14 @@ impl RowLayout {
 
     /// Returns the row of a document without the row field.
     pub fn locate_slot(self, document_id: DocumentId) -> RowAddress {
-        let address = self.shards.get_slot_address(document_id);
+        self.locate_address(self.shards.get_slot_address(document_id))
+    }
+
+    pub fn locate_address(self, address: SlotAddress) -> RowAddress {
+        let SlotRow { group_index, row } = self.shards.get_slot_row(address);
         RowAddress {
-            partition_index: 1 + address.stripe_index as usize,
-            row: address.slot_index,
+            partition_index: 1 + group_index as usize,
+            row,
         }
     }
 
@@ -135,13 +139,11 @@ impl RowLayout {
         (ids.into_iter()).map(|id| Some((id?, state.keyspace.get_document(id?)?)))
     }
 
-    /// `partition_index` must be that of a stripe.
+    /// `partition_index` must be that of a stripe group.
     #[inline]
-    pub fn get_slot_id(self, partition_index: usize, slot_index: u32) -> DocumentId {
-        self.shards.get_document_id(SlotAddress {
-            stripe_index: partition_index as u32 - 1,
-            slot_index,
-        })
+    pub fn get_slot_id(self, partition_index: usize, row: u32) -> DocumentId {
+        let group_index = partition_index as u32 - 1;
+        (self.shards).get_document_id(self.shards.get_row_address(SlotRow { group_index, row }))
     }
 }
 

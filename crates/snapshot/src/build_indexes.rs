@@ -1,7 +1,7 @@
 //! Builds the key tables and filter indexes of completely loaded stripes, on any number of threads.
 //!
-//! Each stripe is one task. Once all are done, each segment of a node filter is one task. A thread that
-//! needs the result of a task runs it, or waits for the thread that is running it.
+//! Each stripe is one task. Once all are done, each segment of a node filter, or of a group's slot
+//! filters, is one task. A thread that needs the result of a task runs it, or waits for the thread that is running it.
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use std::collections::BTreeSet;
@@ -11,9 +11,18 @@ use vecgraft_filter::{Segment, VectorOnlyDocument};
 use vecgraft_model::TableId;
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::document::Document;
-use vecgraft_state::keyspace::{Keyspace, NodeFilters, RowLists, SegmentId, ShardLayout, Stripe};
+use vecgraft_state::keyspace::{
+    Keyspace, NodeFilters, RowLists, SegmentId, ShardLayout, SlotFilters, SlotSegmentId, Stripe,
+};
+
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+enum SegmentTask {
+    Node(SegmentId),
+    Slot(SlotSegmentId),
+}
 
 pub(crate) struct IndexBuilder {
+    layout: ShardLayout,
     pub catalog: Arc<Catalog>,
     pub stripes: Vec<RwLock<Stripe>>,
     /// The nodes of each stripe's appended documents, located by slot index.
@@ -22,18 +31,21 @@ pub(crate) struct IndexBuilder {
     node_rows: Vec<OnceLock<RowLists<u32>>>,
     next_stripe_index: AtomicUsize,
     /// Each segment with the state of its task.
-    segments: OnceLock<Vec<(SegmentId, Once)>>,
+    segments: OnceLock<Vec<(SegmentTask, Once)>>,
     next_segment_index: AtomicUsize,
     built_segments: Mutex<Vec<(TableId, Segment)>>,
     empty_filters: NodeFilters,
     node_filters: OnceLock<NodeFilters>,
+    slot_filters: Mutex<Vec<SlotFilters>>,
 }
 
 impl IndexBuilder {
     pub fn new(layout: ShardLayout, catalog: Arc<Catalog>) -> Self {
         let keyspace = Keyspace::new(layout, &catalog);
         Self {
+            layout,
             catalog,
+            slot_filters: Mutex::new(keyspace.slot_filters),
             appended_rows: keyspace.stripes.iter().map(|_| Mutex::default()).collect(),
             node_rows: keyspace.stripes.iter().map(|_| OnceLock::new()).collect(),
             stripes: keyspace.stripes.into_iter().map(RwLock::new).collect(),
@@ -54,12 +66,23 @@ impl IndexBuilder {
         let node_rows =
             Vec::from_iter((0..self.stripes.len()).map(|index| self.index_stripe(index)));
         let segments = self.segments.get_or_init(|| {
-            let ids = BTreeSet::from_iter(node_rows.iter().flat_map(|rows| rows.list_segments()));
-            Vec::from_iter(ids.into_iter().map(|id| (id, Once::new())))
+            let node_ids = node_rows.iter().flat_map(|rows| rows.list_segments());
+            let slot_ids = (self.stripes.iter().zip(0..)).flat_map(|(stripe, stripe_index)| {
+                SlotSegmentId::list_segments(self.layout, stripe_index, &stripe.read())
+            });
+            let tasks = (node_ids.map(SegmentTask::Node)).chain(slot_ids.map(SegmentTask::Slot));
+            Vec::from_iter(
+                BTreeSet::from_iter(tasks)
+                    .into_iter()
+                    .map(|task| (task, Once::new())),
+            )
         });
         for index in list_task_order(&self.next_segment_index, segments.len()) {
-            let (segment_id, task) = &segments[index];
-            task.call_once(|| self.build_segment(*segment_id, &node_rows));
+            let (task, state) = &segments[index];
+            state.call_once(|| match *task {
+                SegmentTask::Node(segment_id) => self.build_segment(segment_id, &node_rows),
+                SegmentTask::Slot(segment_id) => self.build_slot_segments(segment_id),
+            });
         }
         self.node_filters.get_or_init(|| {
             let mut filters = NodeFilters::from_catalog(&self.catalog);
@@ -75,13 +98,19 @@ impl IndexBuilder {
     /// Waits if another thread is indexing the stripe.
     fn index_stripe(&self, stripe_index: usize) -> &RowLists<u32> {
         self.node_rows[stripe_index].get_or_init(|| {
-            let stripe = &self.stripes[stripe_index];
-            stripe.write().index_keys(&self.catalog);
-            // A relay can read the stripe during the long steps.
-            let slot_filters = stripe.read().build_slot_filters(&self.catalog);
-            stripe.write().set_slot_filters(slot_filters);
+            self.stripes[stripe_index].write().index_keys(&self.catalog);
             std::mem::take(&mut self.appended_rows[stripe_index].lock())
         })
+    }
+
+    fn build_slot_segments(&self, segment_id: SlotSegmentId) {
+        let stripe_indexes = self.layout.list_group_stripes(segment_id.group_index);
+        let stripes = Vec::from_iter(stripe_indexes.map(|own| self.stripes[own as usize].read()));
+        let segments = segment_id.build_segments(self.layout, &self.catalog, &stripes);
+        let filters = &mut self.slot_filters.lock()[segment_id.group_index as usize];
+        for (index_number, segment) in segments {
+            (filters.open_filter(&self.catalog.indexes[index_number])).insert_segment(segment);
+        }
     }
 
     fn build_segment(&self, segment_id: SegmentId, node_rows: &[&RowLists<u32>]) {
@@ -111,12 +140,14 @@ impl IndexBuilder {
         self.built_segments.lock().push((table_id, segment));
     }
 
-    pub fn finish_keyspace(self, layout: ShardLayout) -> Keyspace {
+    pub fn finish_keyspace(self) -> Keyspace {
         self.build_indexes();
-        let stripes = self.stripes.into_iter().map(RwLock::into_inner);
+        let mut stripes = Vec::from_iter(self.stripes.into_iter().map(RwLock::into_inner));
+        (stripes.iter_mut()).for_each(|stripe| stripe.deferred_slots = Vec::new());
         Keyspace {
-            layout,
-            stripes: stripes.collect(),
+            layout: self.layout,
+            stripes,
+            slot_filters: self.slot_filters.into_inner(),
             node_filters: (self.node_filters.into_inner()).expect("build_indexes sets them"),
         }
     }

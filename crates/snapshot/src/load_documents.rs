@@ -259,7 +259,7 @@ impl DocumentLoader {
             thread.join().expect("building indexes must not panic");
         }
         let shared = Arc::into_inner(self.shared).expect("the index threads have ended");
-        shared.finish_keyspace(self.layout)
+        shared.finish_keyspace()
     }
 }
 

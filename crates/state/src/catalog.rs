@@ -120,6 +120,24 @@ impl IndexEntry {
 }
 
 impl Catalog {
+    #[inline]
+    pub fn find_index(&self, index_id: IndexId) -> Option<&IndexEntry> {
+        let index_number = self.indexes.binary_search_by_key(&index_id, |own| own.id);
+        Some(&self.indexes[index_number.ok()?])
+    }
+
+    /// Takes the definitions that have not changed from `old`. Filter indexes keep the definition
+    /// with which they were created, and each would otherwise have a copy.
+    pub(crate) fn share_definitions(&mut self, old: &Self) {
+        for index in &mut self.indexes {
+            if let Some(old) =
+                (old.find_index(index.id)).filter(|old| old.definition == index.definition)
+            {
+                index.definition = old.definition.clone();
+            }
+        }
+    }
+
     /// Resolves an index name or alias to an index into `indexes`.
     #[inline]
     pub fn find_index_number(&self, name: &[u8]) -> Result<usize, CommandError> {

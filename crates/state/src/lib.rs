@@ -28,6 +28,7 @@ mod record_growth;
 mod redo;
 pub mod replay;
 pub mod reply_budget;
+pub mod row_growth;
 mod scrub;
 pub mod search_cost;
 pub mod sketches;

@@ -1,20 +1,21 @@
 //! Tells a node that did not plan some records whether applying them would get it killed.
 //!
-//! Documents and vectors take about their size in the record, which is in memory already. Terms can
-//! take 38 times their text in each index, so they are counted.
+//! Documents and vectors take about their size in the record, which is in memory already. Their rows
+//! can take far more in each filter index, so those are counted.
 
 use crate::catalog::Catalog;
 use crate::document::Document;
-use crate::keyspace::{FilterId, KeyHash};
+use crate::keyspace::KeyHash;
 use crate::record::Record;
+use crate::row_growth::SharedGrowth;
 use crate::store::{State, Store};
-use smallvec::SmallVec;
-use std::hash::{BuildHasher, RandomState};
-use vecgraft_filter::growth::{TermCounter, bound_term_bytes, has_terms};
-use vecgraft_model::{FieldKind, TableId};
+use vecgraft_filter::growth::{
+    VALUE_BYTES, bound_term_bytes, estimate_first_value_bytes, estimate_segment_bytes, has_terms,
+};
+use vecgraft_model::TableId;
 
-/// A filter index, and the index of one of its fields.
-type TermTableId = (FilterId, usize);
+/// The least bytes of a record that add a row to a filter index, or a value to a row.
+const MIN_VALUE_RECORD_BYTES: usize = 4;
 
 impl Store {
     /// Returns an estimate of the memory that `records` add, if it exceeds `max_bytes`. What they
@@ -26,68 +27,79 @@ impl Store {
     ) -> Option<u64> {
         let state = self.state.read();
         let record_bytes: usize = records.clone().map(<[u8]>::len).sum();
-        let table_count = count_term_tables(&state.catalog);
-        let exceeds_max = |term_bytes: usize| (record_bytes + term_bytes) as u64 > max_bytes;
-        if !exceeds_max(bound_term_bytes(record_bytes).saturating_mul(table_count))
+        let exceeds_max =
+            |row_bytes: usize| record_bytes.saturating_add(row_bytes) as u64 > max_bytes;
+        if !exceeds_max(state.bound_row_bytes(record_bytes))
             && !records.clone().any(Record::has_catalog)
         {
             return None;
         }
         // An empty or malformed record adds nothing.
         let records = Vec::from_iter(records.filter_map(|bytes| Record::decode_record(bytes).ok()));
-        let mut term_bytes = 0;
-        state.visit_new_texts(&records, |_, _, text| {
-            term_bytes += bound_term_bytes(text.len())
-        });
-        if exceeds_max(term_bytes) {
-            let (mut terms, hasher) = (TermCounter::default(), RandomState::new());
-            state.visit_new_texts(&records, |table_id, kind, text| {
-                if !exceeds_max(terms.estimate_bytes()) {
-                    terms.add_value(hasher.hash_one(table_id), kind, text);
-                }
-            });
-            term_bytes = terms.estimate_bytes();
+        let mut row_bytes = state.estimate_row_bytes(&records, None);
+        if exceeds_max(row_bytes) {
+            row_bytes = state.refine_row_bytes(&records, max_bytes as usize);
         }
-        exceeds_max(term_bytes).then_some((record_bytes + term_bytes) as u64)
+        exceeds_max(row_bytes).then_some((record_bytes + row_bytes) as u64)
     }
-}
-
-/// Returns an upper bound of the term tables that one value can enter.
-fn count_term_tables(catalog: &Catalog) -> usize {
-    let counts = catalog.indexes.iter().map(|index| {
-        let fields = index.definition.fields.iter();
-        fields.filter(|field| has_terms(field)).count()
-            * (1 + index.table_ids.iter().flatten().count())
-    });
-    counts.sum()
 }
 
 impl State {
-    fn visit_new_texts(
+    /// Returns what `records` add to the filter indexes, by their distinct terms. A result above
+    /// `max_bytes` may be too low.
+    pub fn refine_row_bytes(&self, records: &[Record], max_bytes: usize) -> usize {
+        let mut shared = SharedGrowth::new(max_bytes);
+        self.estimate_row_bytes(records, Some(&mut shared)) + shared.estimate_term_bytes()
+    }
+
+    /// Returns an upper bound for records of `record_bytes` that do not change the catalog.
+    fn bound_row_bytes(&self, record_bytes: usize) -> usize {
+        let value_count = record_bytes / MIN_VALUE_RECORD_BYTES;
+        // Each filter index can get one more segment.
+        let segment_count = value_count.min(self.keyspace.slot_filters.len());
+        let index_bytes = self.catalog.indexes.iter().map(|index| {
+            let (fields, table_count) = (
+                &index.definition.fields,
+                index.table_ids.iter().flatten().count(),
+            );
+            let term_field_count = fields.iter().filter(|field| has_terms(field)).count();
+            let row_bytes =
+                VALUE_BYTES * value_count + term_field_count * bound_term_bytes(record_bytes);
+            let segment_bytes = estimate_segment_bytes(fields.len())
+                + fields.iter().map(estimate_first_value_bytes).sum::<usize>();
+            (1 + table_count) * row_bytes + (segment_count + table_count) * segment_bytes
+        });
+        index_bytes.fold(0, usize::saturating_add)
+    }
+
+    fn estimate_row_bytes(
         &self,
         records: &[Record],
-        mut visit: impl FnMut(TermTableId, &FieldKind, &[u8]),
-    ) {
-        let mut catalog = &self.catalog;
+        mut shared: Option<&mut SharedGrowth>,
+    ) -> usize {
+        let (mut catalog, mut byte_count) = (&self.catalog, 0);
         for record in records {
             catalog = record.catalog.as_ref().unwrap_or(catalog);
             for document in record.list_new_documents() {
-                self.visit_document_texts(catalog, document, &mut visit);
+                byte_count += self.estimate_document_rows(catalog, document, shared.as_deref_mut());
             }
         }
+        if catalog.schema_version != self.catalog.schema_version {
+            let indexes = catalog.indexes.iter();
+            byte_count +=
+                (indexes.map(|index| self.estimate_added_field_bytes(index))).sum::<usize>();
+        }
+        byte_count
     }
 
-    fn visit_document_texts(
+    fn estimate_document_rows(
         &self,
         catalog: &Catalog,
         document: Document,
-        visit: &mut impl FnMut(TermTableId, &FieldKind, &[u8]),
-    ) {
-        let (key, hash) = (
-            document.get_key(),
-            KeyHash::compute_hash(document.get_key()),
-        );
-        let stored = self.keyspace.find_document(hash, key);
+        mut shared: Option<&mut SharedGrowth>,
+    ) -> usize {
+        let (key, mut byte_count) = (document.get_key(), 0);
+        let stored = self.keyspace.find_document(KeyHash::compute_hash(key), key);
         for index in
             (catalog.list_matching_indexes(key)).filter(|index| document.is_member(index.id))
         {
@@ -96,25 +108,25 @@ impl State {
                 (stored.iter().chain([&document]))
                     .any(|own| own.find_node_slot(*table_id).is_some())
             };
-            let table_ids = index.table_ids.iter().flatten().copied();
-            let mut filter_ids =
-                SmallVec::<[_; 2]>::from_iter(table_ids.filter(has_node).map(FilterId::Node));
-            if !index.find_first_table().as_ref().is_some_and(has_node) {
-                let stripe_index = self.keyspace.layout.locate_hash(hash).stripe_index;
-                filter_ids.push(FilterId::Slot(stripe_index, index.id));
-            }
+            let table_ids = index.table_ids.iter().flatten().copied().filter(has_node);
+            let has_slot_row = !index.find_first_table().as_ref().is_some_and(has_node);
+            let targets = (table_ids.map(|table_id| self.describe_node_row(index, table_id)))
+                .chain(has_slot_row.then(|| self.describe_slot_row(index, key)));
             let old_member = stored.filter(|old| old.is_member(index.id));
-            for (field_index, field) in index.definition.fields.iter().enumerate() {
-                if has_terms(field)
-                    && let Some(text) = document.find_inline_value(&field.identifier)
-                    && old_member.and_then(|old| old.find_inline_value(&field.identifier))
-                        != Some(text)
-                {
-                    for &filter_id in &filter_ids {
-                        visit((filter_id, field_index), &field.kind, text);
-                    }
-                }
+            let values =
+                (index.definition.fields.iter().enumerate()).filter_map(|(field_index, field)| {
+                    let old_value = old_member
+                        .filter(|old| old.get_schema_version() >= field.options.schema_version)
+                        .and_then(|old| old.find_inline_value(&field.identifier));
+                    let value = document.find_inline_value(&field.identifier)?;
+                    (old_value != Some(value)).then_some((field_index, value))
+                });
+            for target in targets {
+                let is_new_row = old_member.is_none();
+                byte_count +=
+                    target.estimate_growth(is_new_row, values.clone(), shared.as_deref_mut());
             }
         }
+        byte_count
     }
 }

@@ -1,7 +1,7 @@
 //! Replays many records in parallel on a store that is not serving and may be a torn copy.
 //!
 //! Records are grouped into runs that share one catalog, and clear slots only at their start.
-//! A run is written like one of `apply`, but in one slice, and may reuse a slot.
+//! A run is written like one of `apply`, but several records in one slice, which may reuse a slot.
 //! An absent vector stays absent; the second stage of the sync fetches the new one.
 //! Labels need no order: all released ones are cleared, then the final documents set theirs.
 
@@ -40,17 +40,20 @@ impl Store {
         self.started_index.store(last_index, Ordering::SeqCst);
         let (mut run, mut resume_index) = (Vec::new(), None);
         let entry_bytes: usize = entries.iter().map(|(_, bytes)| bytes.len()).sum();
-        let mut patched_bytes = 0;
+        let (mut patched_bytes, mut change_count, mut max_change_count) = (0, 0, 0);
         for entry in decode_entries(entries, state.cursor.record_hash)? {
             let (log_index, record) = (entry.cursor.log_index, &entry.record);
             let malformed = |reason| ApplyError::Malformed { log_index, reason };
             check_header(record, &state.cursor, &state.catalog).map_err(malformed)?;
+            let added_count = record.changes.len() + record.patches.len();
             if state.must_begin_run(record)
+                || change_count + added_count > max_change_count
                 || patched_bytes > entry_bytes.max(MIN_RUN_PATCHED_BYTES)
             {
                 state.redo_run(&std::mem::take(&mut run))?;
-                patched_bytes = 0;
+                (patched_bytes, change_count) = (0, 0);
             }
+            change_count += added_count;
             patched_bytes += record.count_patched_bytes();
             match state.get_graph_mode_for(record) {
                 GraphMode::Local if !state.may_be_torn => {
@@ -67,6 +70,9 @@ impl Store {
             check_slot_counts(record, &tables, Table::get_slot_count).map_err(malformed)?;
             state.begin_record(&entry, &tables);
             prepare_slots(record, &tables)?;
+            if run.is_empty() {
+                max_change_count = state.get_max_slice_length();
+            }
             run.push(entry);
         }
         state.redo_run(&run)?;
@@ -112,14 +118,20 @@ impl State {
     /// Returns the rows of node filters that have got a document.
     fn redo_documents(&mut self, run: &[Entry]) -> Vec<(FilterId, u32)> {
         let changes = self.keyspace.find_net_changes(run, true).changes;
-        let tables = self.tables.clone();
+        let (tables, fits_slice) = (
+            self.tables.clone(),
+            changes.len() <= self.get_max_slice_length(),
+        );
         let mut writer = SliceWriter::new(
             StateAccess::Exclusive(self),
             &tables,
             true,
             &DefaultHoldPolicy,
         );
-        writer.write_slice(&changes, || {});
+        match fits_slice || run.len() > 1 {
+            true => writer.write_slice(&changes, || {}),
+            false => writer.write_slices(&changes, || {}),
+        }
         let (emptied_filters, inserted_rows) = (writer.emptied_filters, writer.inserted_rows);
         self.keyspace.remove_empty_filters(&emptied_filters);
         inserted_rows

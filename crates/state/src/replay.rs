@@ -198,7 +198,8 @@ impl State {
         } else if record.catalog.is_none() {
             return;
         }
-        let catalog = record.catalog.as_ref().unwrap_or(&self.catalog).clone();
+        let mut catalog = record.catalog.as_ref().unwrap_or(&self.catalog).clone();
+        Arc::make_mut(&mut catalog).share_definitions(&self.catalog);
         let dropped_filters = self.keyspace.set_catalog(&self.catalog, &catalog);
         if self.may_be_torn && catalog.schema_version > self.catalog.schema_version {
             (self.keyspace).index_later_documents(&catalog, self.catalog.schema_version);

@@ -83,13 +83,7 @@ impl Store {
         } else if request.is_ranked(&index.definition) {
             (request.offset.saturating_add(request.limit) as u64).saturating_mul(HIT_BYTES)
         } else {
-            let keyspace = &state.keyspace;
-            let node_filters = (index.table_ids.iter().flatten())
-                .filter_map(|&table_id| keyspace.node_filters.find_filter(table_id));
-            let slot_filters =
-                (keyspace.stripes.iter()).filter_map(|stripe| stripe.find_slot_filter(index.id));
-            let document_count: u64 = node_filters
-                .chain(slot_filters)
+            let document_count: u64 = (state.keyspace.list_filters(index))
                 .map(FilterIndex::get_document_count)
                 .sum();
             document_count * DOCUMENT_BYTES

@@ -22,6 +22,11 @@ const MAX_SLICE_BYTES: usize = 8 << 20;
 /// A slice whose stripes are written in parallel has the documents of this many holds.
 const PARALLEL_SLICE_FACTOR: usize = 4;
 
+/// Bounds the rows of filter indexes in a slice, whose lists take about 130 bytes for each.
+const MAX_SLICE_ROW_COUNT: usize = 1 << 18;
+/// No catalog has so many filter indexes that this many documents exceed that.
+const MIN_BOUNDED_SLICE_LENGTH: usize = 64;
+
 /// The sizes from which a record would hold the publish lock for tens of milliseconds.
 const MIN_CHANGE_COUNT: usize = 4096;
 const MIN_RECORD_BYTES: usize = 1 << 20;
@@ -47,6 +52,13 @@ struct FilterCounts {
 }
 
 impl State {
+    /// Returns the most documents of a slice, each of which may be in every filter index.
+    pub(crate) fn get_max_slice_length(&self) -> usize {
+        let indexes = self.catalog.indexes.iter();
+        let filter_counts = indexes.map(|index| index.table_ids.iter().flatten().count().max(1));
+        MAX_SLICE_ROW_COUNT / filter_counts.sum::<usize>().max(1)
+    }
+
     /// Returns whether counts include changes that `cursor` does not.
     pub fn has_partial_record(&self) -> bool {
         self.published.is_some()
@@ -153,13 +165,16 @@ impl<'a> SliceWriter<'a> {
         } else {
             1
         };
+        let mut max_length = factor * self.policy.get_max_edit_count();
+        if changes.len() > MIN_BOUNDED_SLICE_LENGTH {
+            max_length = max_length.min(self.access.read_state(State::get_max_slice_length));
+        }
         loop {
             let mut byte_count = 0;
             let fits_slice = |change: &&NetChange| {
                 byte_count += change.byte_count;
                 byte_count <= MAX_SLICE_BYTES
             };
-            let max_length = factor * self.policy.get_max_edit_count();
             let length = (changes
                 .iter()
                 .take(max_length)
@@ -208,7 +223,9 @@ impl<'a> SliceWriter<'a> {
                 (old_documents.list_tables()).for_each(|id| state.keep_filter_counts(id));
                 state.undo_log.append_slice(ids, old_documents);
             }
-            state.keyspace.reserve_rows([node_rows, &*{ slot_rows }])
+            state
+                .keyspace
+                .reserve_rows(&state.catalog, [node_rows, &*{ slot_rows }])
         });
         policy.finish_hold();
         let update_filters =

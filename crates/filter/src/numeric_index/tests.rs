@@ -37,7 +37,7 @@ fn select_the_same_documents_after_a_bulk_build_and_later_writes() {
     (values.clone()).for_each(|(offset, number)| expected.set_value(offset, Some(number)));
     let mut builder = NumericIndexBuilder::default();
     values.for_each(|(offset, number)| builder.push_value(offset, number));
-    let mut actual = builder.finish_index();
+    let mut actual = builder.build_index();
     for offset in (0..10_000).step_by(5) {
         let number = (offset % 2 == 0).then(|| get_number(offset + 1) - 50.0);
         expected.set_value(offset, number);

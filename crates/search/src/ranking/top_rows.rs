@@ -1,8 +1,8 @@
 //! Keeps the rows with the highest scores.
 //!
 //! Of equal scores, nodes come first, by `SlotIndex`. The order of the other documents needs their keys,
-//! so all that tie with the last hit are kept. Stripes are ranges of the key hash, which limits those to
-//! one stripe.
+//! so all that tie with the last hit are kept. Stripe groups are ranges of the key hash, which limits
+//! those to one group.
 
 use crate::view::{NODE_PARTITION_INDEX, RowAddress};
 use std::cmp::Reverse;
@@ -22,7 +22,7 @@ type Rank = (Reverse<u64>, usize, u32);
 pub(super) struct TopRows {
     /// Positive.
     hit_count: usize,
-    /// If set, all stripes count as one.
+    /// If set, all groups count as one.
     pub orders_ties_by_key: bool,
     entries: Vec<Entry>,
     /// The entry of rank `hit_count - 1` at the last `discard_late_entries`.

@@ -1,6 +1,6 @@
 //! Extends the filter indexes by the fields of `FT.ALTER`.
 
-use super::{FilterId, Keyspace};
+use super::{FilterId, Keyspace, SlotAddress, SlotRow};
 use crate::catalog::Catalog;
 use crate::document::Document;
 use rayon::prelude::*;
@@ -36,8 +36,8 @@ impl Keyspace {
                 (self.node_filters.find_filter_mut(table_id).into_iter())
                     .for_each(|filter| filter.add_fields(&index.definition));
             }
-            for stripe in &mut self.stripes {
-                (stripe.slot_filters.find_filter_mut(index.id).into_iter())
+            for filters in &mut self.slot_filters {
+                (filters.find_filter_mut(index.id).into_iter())
                     .for_each(|filter| filter.add_fields(&index.definition));
             }
         }
@@ -60,9 +60,13 @@ impl Keyspace {
                         continue;
                     };
                     let membership = catalog.compute_membership(document);
+                    let SlotRow { group_index, row } = self.layout.get_slot_row(SlotAddress {
+                        stripe_index: stripe_index as u32,
+                        slot_index,
+                    });
                     let slot_rows = (catalog.indexes.iter())
                         .filter(|index| index.has_slot_row(document, &membership))
-                        .map(|index| (FilterId::Slot(stripe_index as u32, index.id), slot_index));
+                        .map(|index| (FilterId::Slot(group_index, index.id), row));
                     let node_rows = (document.get_vector_references())
                         .map(|own| (FilterId::Node(own.table_id), own.node_slot.0));
                     for (filter_id, row) in slot_rows.chain(node_rows) {
@@ -78,11 +82,7 @@ impl Keyspace {
                 }
                 (updates.values_mut()).for_each(|updates| updates.sort_by_key(|update| update.row));
                 let lists = updates.iter().filter_map(|(&filter_id, updates)| {
-                    let filter = match filter_id {
-                        FilterId::Node(table_id) => self.node_filters.find_filter(table_id),
-                        FilterId::Slot(_, index_id) => stripe.find_slot_filter(index_id),
-                    };
-                    Some((filter?, &updates[..]))
+                    Some((self.find_filter(filter_id)?, &updates[..]))
                 });
                 update_filters(lists, false, &DefaultHoldPolicy);
             });

@@ -30,6 +30,10 @@ impl DocumentCounts {
         }
     }
 
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        usize::from(self.groups.spilled()) * self.groups.capacity() * size_of::<(IndexSet, i64)>()
+    }
+
     pub fn get_tombstone_count(&self) -> u64 {
         self.tombstone_count as u64
     }

@@ -1,18 +1,18 @@
 //! The rows of filter indexes that some document changes affect, and their update.
 
 use super::{Keyspace, NetChange};
-use crate::catalog::IndexId;
+use crate::catalog::{Catalog, IndexEntry, IndexId};
 use crate::document::{Document, VectorReference};
 use crate::undo_log::OldDocuments;
 use std::sync::Arc;
 use vecgraft_filter::{FilterIndex, HoldPolicy, RowUpdate, update_filters};
 use vecgraft_model::TableId;
 
-/// A filter index: that of a vector field, or that of an index in a stripe.
+/// A filter index: that of a vector field, or that of an index in a group of stripes.
 #[derive(Clone, Copy, Eq, Hash, Ord, PartialEq, PartialOrd)]
 pub enum FilterId {
     Node(TableId),
-    /// With the index of a stripe.
+    /// With the index of a group.
     Slot(u32, IndexId),
 }
 
@@ -58,15 +58,43 @@ pub(crate) fn list_node_rows(
 pub(crate) struct FilterUpdates<'a>(Vec<(Arc<FilterIndex>, &'a [RowChange])>);
 
 impl Keyspace {
+    #[inline]
+    pub fn find_filter(&self, filter_id: FilterId) -> Option<&FilterIndex> {
+        match filter_id {
+            FilterId::Node(table_id) => self.node_filters.find_filter(table_id),
+            FilterId::Slot(group_index, index_id) => {
+                Some(self.slot_filters[group_index as usize].find_filter(index_id)?)
+            }
+        }
+    }
+
+    pub fn list_filters<'a>(
+        &'a self,
+        index: &'a IndexEntry,
+    ) -> impl Iterator<Item = &'a FilterIndex> {
+        let node_ids = index
+            .table_ids
+            .iter()
+            .flatten()
+            .map(|&id| FilterId::Node(id));
+        let slot_ids = (0..self.slot_filters.len() as u32).map(|own| FilterId::Slot(own, index.id));
+        node_ids
+            .chain(slot_ids)
+            .filter_map(|id| self.find_filter(id))
+    }
+
     /// Creates the filter indexes and segments for the ascending `rows`, so that their update needs
     /// no access to the keyspace.
-    pub(crate) fn reserve_rows<'a>(&mut self, rows: [&'a [RowChange]; 2]) -> FilterUpdates<'a> {
+    pub(crate) fn reserve_rows<'a>(
+        &mut self,
+        catalog: &Catalog,
+        rows: [&'a [RowChange]; 2],
+    ) -> FilterUpdates<'a> {
         let reserve_rows = |rows: &'a [RowChange]| {
             let filter = match rows[0].filter_id {
                 FilterId::Node(table_id) => self.node_filters.find_filter_mut(table_id)?,
-                FilterId::Slot(stripe_index, index_id) => {
-                    (self.stripes[stripe_index as usize].slot_filters).find_filter_mut(index_id)?
-                }
+                FilterId::Slot(group_index, index_id) => self.slot_filters[group_index as usize]
+                    .open_filter(catalog.find_index(index_id)?),
             };
             filter.reserve_row(rows[rows.len() - 1].row);
             Some((filter.clone(), rows))
@@ -79,8 +107,8 @@ impl Keyspace {
     /// Frees those of the slot filters among `filter_ids` that have no member.
     pub(crate) fn remove_empty_filters(&mut self, filter_ids: &[FilterId]) {
         for &filter_id in filter_ids {
-            if let FilterId::Slot(stripe_index, index_id) = filter_id {
-                (self.stripes[stripe_index as usize].slot_filters).remove_empty_filter(index_id);
+            if let FilterId::Slot(group_index, index_id) = filter_id {
+                self.slot_filters[group_index as usize].remove_empty_filter(index_id);
             }
         }
     }

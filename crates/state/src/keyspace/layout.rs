@@ -2,11 +2,15 @@
 //!
 //! A stripe is the unit of storage and of parallel loading. Each shard has the same power-of-two
 //! number of stripes, chosen so that a store has at least `MIN_STRIPE_COUNT` in all.
+//!
+//! Adjacent stripes form up to `MAX_GROUP_COUNT` *groups*, whose documents share their slot filters. So
+//! the memory of those does not depend on the shard count.
 
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const MAX_SHARD_COUNT: u32 = 1024;
 const MIN_STRIPE_COUNT: u32 = 64;
+const MAX_GROUP_COUNT: u32 = 16;
 const HASH_BITS: u32 = 48;
 
 /// 48-bit hash of a key. Stripes and buckets are ranges of it. It is equal on every node, so it
@@ -69,14 +73,27 @@ pub struct ShardLayout {
     shard_count: u32,
     /// Base-2 logarithm of the stripes per shard. These are the low bits of a local index.
     stripe_bits: u32,
+    /// The stripes of each group but the last.
+    group_width: u32,
+}
+
+/// A [`SlotAddress`] as a row of the slot filters of its group, in which the stripes alternate.
+#[derive(Clone, Copy)]
+pub struct SlotRow {
+    pub group_index: u32,
+    pub row: u32,
 }
 
 impl ShardLayout {
     /// Returns `None` unless `shard_count` is in `1..=MAX_SHARD_COUNT`.
     pub fn new(shard_count: u32) -> Option<Self> {
-        (1..=MAX_SHARD_COUNT).contains(&shard_count).then(|| Self {
-            shard_count,
-            stripe_bits: (MIN_STRIPE_COUNT.div_ceil(shard_count).next_power_of_two()).ilog2(),
+        (1..=MAX_SHARD_COUNT).contains(&shard_count).then(|| {
+            let stripe_bits = (MIN_STRIPE_COUNT.div_ceil(shard_count).next_power_of_two()).ilog2();
+            Self {
+                shard_count,
+                stripe_bits,
+                group_width: (shard_count << stripe_bits).div_ceil(MAX_GROUP_COUNT),
+            }
         })
     }
 
@@ -87,6 +104,33 @@ impl ShardLayout {
     #[inline]
     pub fn get_stripe_count(self) -> usize {
         (self.shard_count << self.stripe_bits) as usize
+    }
+
+    #[inline]
+    pub fn get_group_count(self) -> usize {
+        self.get_stripe_count().div_ceil(self.group_width as usize)
+    }
+
+    pub fn list_group_stripes(self, group_index: u32) -> std::ops::Range<u32> {
+        let first_index = group_index * self.group_width;
+        first_index..(first_index + self.group_width).min(self.get_stripe_count() as u32)
+    }
+
+    #[inline]
+    pub fn get_slot_row(self, address: SlotAddress) -> SlotRow {
+        SlotRow {
+            group_index: address.stripe_index / self.group_width,
+            row: address.slot_index * self.group_width + address.stripe_index % self.group_width,
+        }
+    }
+
+    /// The result is out of range for a row that no stripe of the last group has.
+    #[inline]
+    pub fn get_row_address(self, SlotRow { group_index, row }: SlotRow) -> SlotAddress {
+        SlotAddress {
+            stripe_index: group_index * self.group_width + row % self.group_width,
+            slot_index: row / self.group_width,
+        }
     }
 
     #[inline]
@@ -164,6 +208,14 @@ mod tests {
                 let id = DocumentId::from_label(layout.get_document_id(address).to_label());
                 assert!(id.unwrap().shard_index < shard_count);
                 assert_eq!(layout.get_slot_address(id.unwrap()), address);
+                let row = layout.get_slot_row(address);
+                assert!((row.group_index as usize) < layout.get_group_count());
+                assert!(
+                    layout
+                        .list_group_stripes(row.group_index)
+                        .contains(&stripe_index)
+                );
+                assert_eq!(layout.get_row_address(row), address);
             }
         }
     }

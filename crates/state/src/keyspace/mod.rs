@@ -18,6 +18,7 @@ pub(crate) use filter_updates::{RowChange, list_node_rows};
 pub use layout::*;
 pub(crate) use net_changes::{NetChange, NetChanges};
 pub use node_filters::{NodeFilters, RowLists, SegmentId};
+pub use slot_filters::{SlotFilters, SlotSegmentId};
 pub use stripe::Stripe;
 pub(crate) use stripe::compute_reference_digest;
 
@@ -94,6 +95,8 @@ pub struct Keyspace {
     /// The stripes of each shard are adjacent.
     pub stripes: Vec<Stripe>,
     pub node_filters: NodeFilters,
+    /// One for each group of stripes. Their rows follow the documents: see `filter_updates`.
+    pub slot_filters: Vec<SlotFilters>,
 }
 
 impl Keyspace {
@@ -104,6 +107,9 @@ impl Keyspace {
             layout,
             stripes: stripes.collect(),
             node_filters,
+            slot_filters: (0..layout.get_group_count())
+                .map(|_| SlotFilters::default())
+                .collect(),
         }
     }
 
@@ -122,7 +128,14 @@ impl Keyspace {
         let removed_ids = Vec::from_iter(dropped_ids.chain(finished_ids));
         if !removed_ids.is_empty() {
             for stripe in &mut self.stripes {
-                dropped_filters.extend(stripe.remove_indexes(catalog, &removed_ids));
+                stripe.remove_indexes(catalog, &removed_ids);
+            }
+            for filters in &mut self.slot_filters {
+                dropped_filters.extend(
+                    removed_ids
+                        .iter()
+                        .filter_map(|&id| filters.remove_filter(id)),
+                );
             }
         }
         if old_catalog.schema_version != catalog.schema_version {
@@ -170,9 +183,13 @@ impl Keyspace {
                     catalog,
                     (stripe_hash, change.old_slot_index),
                     change.get_document(),
-                    |index_id, row, is_insertion| {
+                    |index_id, slot_index, is_insertion| {
+                        let SlotRow { group_index, row } = layout.get_slot_row(SlotAddress {
+                            stripe_index,
+                            slot_index,
+                        });
                         rows.push(RowChange {
-                            filter_id: FilterId::Slot(stripe_index, index_id),
+                            filter_id: FilterId::Slot(group_index, index_id),
                             row,
                             is_insertion,
                             change_index: change_index as u32,
@@ -192,7 +209,10 @@ impl Keyspace {
             (ids, rows)
         });
         let (ids, rows): (Vec<_>, Vec<_>) = results.into_iter().unzip();
-        (ids.concat(), rows.concat())
+        let mut rows = rows.concat();
+        // It merges the sorted lists of the tasks that share a group.
+        rows.sort();
+        (ids.concat(), rows)
     }
 
     /// Makes the node filters of a formerly torn copy exact. `get_label` must be exact. Returns
@@ -316,6 +336,7 @@ impl Keyspace {
 
     pub fn get_memory_bytes(&self) -> usize {
         let stripe_bytes = self.stripes.iter().map(Stripe::get_memory_bytes);
-        stripe_bytes.sum::<usize>() + self.node_filters.get_memory_bytes()
+        let filter_bytes = self.slot_filters.iter().map(SlotFilters::get_memory_bytes);
+        stripe_bytes.chain(filter_bytes).sum::<usize>() + self.node_filters.get_memory_bytes()
     }
 }

@@ -1,6 +1,6 @@
 //! One stripe of a shard: its documents and everything that is derived from them.
 //!
-//! Invariant: slot filters, counts, the expiry queue and the digest are pure functions of the
+//! Invariant: counts, the expiry queue and the digest are pure functions of the
 //! stored documents and the catalog. They are updated from the value actually replaced, so they
 //! stay exact on a torn copy. This requires that no stored document has a catalog version above
 //! that of the catalog.
@@ -8,13 +8,10 @@
 use super::counts::DocumentCounts;
 use super::document_table::DocumentTable;
 use super::expiry_queue::ExpiryQueue;
-use super::slot_filters::SlotFilters;
 use crate::catalog::{Catalog, IndexId, IndexSet};
 use crate::document::{Document, VectorReference};
 use crate::expired_times::ExpiredTimes;
 use smallvec::SmallVec;
-use std::sync::Arc;
-use vecgraft_filter::FilterIndex;
 use vecgraft_model::TableId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -27,10 +24,8 @@ type ReferenceCounts = SmallVec<[(TableId, u32); 4]>;
 #[repr(align(128))]
 pub struct Stripe {
     documents: DocumentTable,
-    /// Its rows follow the documents: see `filter_updates`.
-    pub(super) slot_filters: SlotFilters,
-    /// The appended documents that belong in `slot_filters`, until those are built.
-    deferred_slots: Vec<u32>,
+    /// The appended documents that belong in slot filters, until those are built. Ascending.
+    pub deferred_slots: Vec<u32>,
     counts: DocumentCounts,
     reference_counts: ReferenceCounts,
     expiries: ExpiryQueue,
@@ -51,17 +46,6 @@ impl Stripe {
     #[inline]
     pub fn get_documents(&self) -> &DocumentTable {
         &self.documents
-    }
-
-    /// Returns `None` if all of the index's documents in this stripe have its first vector field.
-    #[inline]
-    pub fn find_slot_filter(&self, index_id: IndexId) -> Option<&FilterIndex> {
-        self.slot_filters.find_filter(index_id).map(Arc::as_ref)
-    }
-
-    /// Like `find_slot_filter`, for use without the publish lock.
-    pub fn share_slot_filter(&self, index_id: IndexId) -> Option<Arc<FilterIndex>> {
-        self.slot_filters.find_filter(index_id).cloned()
     }
 
     pub fn get_counts(&self) -> &DocumentCounts {
@@ -93,13 +77,12 @@ impl Stripe {
 
     pub fn get_memory_bytes(&self) -> usize {
         self.documents.get_memory_bytes()
-            + self.slot_filters.get_memory_bytes()
+            + self.counts.get_memory_bytes()
             + self.expiries.get_memory_bytes()
     }
 
     /// Stores a document of a bulk load in a new slot, and returns its index. Call
-    /// [`Self::index_keys`] after the last one and before any lookup, and then
-    /// [`Self::set_slot_filters`] before any other change.
+    /// [`Self::index_keys`] after the last one and before any lookup or other change.
     #[inline]
     pub fn append_document(
         &mut self,
@@ -126,27 +109,11 @@ impl Stripe {
         }
     }
 
-    /// Indexes the appended documents, for [`Self::set_slot_filters`].
-    pub fn build_slot_filters(&self, catalog: &Catalog) -> SlotFilters {
-        SlotFilters::build_filters(catalog, &self.documents, &self.deferred_slots)
-    }
-
-    pub fn set_slot_filters(&mut self, slot_filters: SlotFilters) {
-        (self.slot_filters, self.deferred_slots) = (slot_filters, Vec::new());
-    }
-
     /// Adopts `catalog`, which no longer lists `removed_ids` as indexes, or no longer as deletions.
-    /// Returns their filter indexes.
-    pub(crate) fn remove_indexes(
-        &mut self,
-        catalog: &Catalog,
-        removed_ids: &[IndexId],
-    ) -> Vec<Arc<FilterIndex>> {
+    pub(crate) fn remove_indexes(&mut self, catalog: &Catalog, removed_ids: &[IndexId]) {
         self.counts.regroup_documents(catalog, removed_ids);
         self.reference_counts
             .retain(|(_, reference_count)| *reference_count > 0);
-        let remove_filter = |index_id: &IndexId| self.slot_filters.remove_filter(*index_id);
-        removed_ids.iter().filter_map(remove_filter).collect()
     }
 
     /// Loads what `write_document` will touch into the CPU cache. `slot_index` is that of the key,
@@ -237,7 +204,6 @@ impl Stripe {
                 if write == Write::Append {
                     return self.deferred_slots.push(slot_index);
                 }
-                self.slot_filters.open_filter(index);
                 observe_row(index.id, slot_index, true);
             }
         }

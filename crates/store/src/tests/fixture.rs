@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use vecgraft_graph::SlotState;
 use vecgraft_model::*;
 use vecgraft_planner::StepLimits;
-use vecgraft_state::keyspace::SlotAddress;
+use vecgraft_state::keyspace::{SlotAddress, SlotRow};
 use vecgraft_vectors::StorageConfig;
 
 /// Makes background work span many batches even on a few documents.
@@ -286,6 +286,10 @@ pub fn check_derived_state(store: &Store) {
     for (stripe, stripe_index) in keyspace.stripes.iter().zip(0..) {
         for slot_index in 0..stripe.get_documents().get_slot_count() {
             let document = stripe.get_documents().get_document(slot_index);
+            let SlotRow { group_index, row } = keyspace.layout.get_slot_row(SlotAddress {
+                stripe_index,
+                slot_index,
+            });
             for index in &catalog.indexes {
                 let is_member = document.is_some_and(|document| {
                     catalog
@@ -297,8 +301,8 @@ pub fn check_derived_state(store: &Store) {
                         document.find_node_slot(table_id).is_some()
                     });
                 assert_eq!(
-                    (stripe.find_slot_filter(index.id))
-                        .is_some_and(|filter| filter.contains_row(slot_index)),
+                    (keyspace.slot_filters[group_index as usize].find_filter(index.id))
+                        .is_some_and(|filter| filter.contains_row(row)),
                     is_member && !has_node
                 );
                 for (field, table_id) in index.definition.fields.iter().zip(&index.table_ids) {
