@@ -10,7 +10,9 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} does not answer scrapes" }
       - alert: VecgraftNoPrimary
-        expr: sum by (cluster) (vecgraft_is_primary) == 0
+        expr: >-
+          (group by (cluster) (up{job="vecgraft"}) unless on (cluster) vecgraft_is_primary == 1)
+          or absent(up{job="vecgraft"})
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "No node is the primary, so writes are refused" }

@@ -55,7 +55,9 @@ spec:
   replicas: 3
   # `vecgraft init`, and a restart of the whole cluster, need all voters running.
   podManagementPolicy: Parallel
-  minReadySeconds: 10
+  # With Parallel, a rolling update stops a voter although another one is down. An eviction obeys the
+  # disruption budget, so docs/kubernetes.md replaces the pods that way.
+  updateStrategy: { type: OnDelete }
   selector:
     matchLabels: { app: vecgraft, role: voter }
   template:
@@ -341,7 +343,8 @@ spec:
         metadata:
           labels: { app: vecgraft, role: backup }
         spec:
-          restartPolicy: OnFailure
+          # OnFailure would repeat only a failed `verify`. A new pod begins with a new backup.
+          restartPolicy: Never
           enableServiceLinks: false
           automountServiceAccountToken: false
           securityContext: { runAsNonRoot: true, fsGroup: 10001 }

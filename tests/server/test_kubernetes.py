@@ -89,6 +89,12 @@ def test_set_only_variables_that_the_binary_reads() -> None:
             assert [name for name in names if f"[env: {name}=" not in help_text] == []
 
 
+def test_replace_voters_by_eviction_and_repeat_the_whole_backup_job() -> None:
+    voters = find_object("vecgraft-voter", "StatefulSet")["spec"]
+    assert voters["updateStrategy"] == {"type": "OnDelete"}
+    assert get_pod_template("backup")["spec"]["restartPolicy"] == "Never"
+
+
 class LocalPods:
     """Replaces only the manifests' addresses, mount paths and repository."""
 

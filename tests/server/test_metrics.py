@@ -135,6 +135,15 @@ def test_fire_each_alert_for_its_fault_and_none_for_a_healthy_node(
         return {"interval": "1m", "input_series": input_series, "promql_expr_test": [check]}
 
     cases = [create_case(name) for name in (None, *FAULTS)]
+    # No node answers scrapes, or none is discovered.
+    for series in ([{"series": format_series("up"), "values": "0x20"}], []):
+        expression = 'count(ALERTS{alertname="VecgraftNoPrimary",alertstate="firing"})'
+        check = {
+            "expr": expression,
+            "eval_time": "20m",
+            "exp_samples": [{"labels": "{}", "value": 1}],
+        }
+        cases.append({"interval": "1m", "input_series": series, "promql_expr_test": [check]})
     (tmp_path / "cases.json").write_text(
         json.dumps({"rule_files": [str(RULES_PATH)], "evaluation_interval": "5m", "tests": cases})
     )

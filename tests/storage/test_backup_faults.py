@@ -2,9 +2,11 @@
 
 import hashlib
 import json
+import os
+import resource
 import shutil
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -22,7 +24,7 @@ from backup_repository import (
     write_payload,
 )
 from faulty_s3 import FaultyS3, S3Request
-from stored_keys import overwrite_bytes
+from stored_keys import StoredKeys, find_file, overwrite_bytes
 
 from harness import Cluster, wait_until
 from harness.search import execute_commands
@@ -136,6 +138,58 @@ def test_reuse_no_changed_block(
         node = cluster.start_replica(primary, **repository.flags).wait_for_all_vectors()
     create_backup(node, "second")
     assert_equal_data(repository.restore_node(cluster, "second"), primary)
+
+
+@pytest.mark.parametrize("rebuilt_role", ["primary", "replica"])
+def test_continue_no_backup_whose_restore_would_rebuild_the_graph(
+    cluster: Cluster, repository: Repository, rebuilt_role: str
+) -> None:
+    primary = cluster.start_primary(**repository.flags)
+    keys = StoredKeys(primary)
+    write_payload(primary, "old", BLOCK_BYTES)
+    if rebuilt_role == "primary":
+        primary.execute("SAVE")
+        create_backup(primary, "first")
+        assert primary.terminate() == 0
+        overwrite_bytes(find_file(primary, "checkpoint/*.links"), 1000)
+        cluster.wait_for_primary([primary.start()])
+    else:
+        replica = cluster.start_replica(primary, failpoints="renumber", **repository.flags)
+        create_backup(replica.wait_for_all_vectors(), "first")
+    keys.write_batches(primary)
+    create_backup(primary, "second")
+    restored = repository.restore_node(cluster, "second")
+    keys.check_node(restored)
+    assert restored.get_info()["rebuild_count"] == "0"
+
+
+def test_compare_the_blocks_of_a_resumed_restore_with_the_disk(
+    cluster: Cluster, repository: Repository
+) -> None:
+    """After a failed fsync, the page cache holds blocks that the disk lacks."""
+    primary = cluster.start_primary(**repository.flags)
+    write_payload(primary, "old", 2 * BLOCK_BYTES)
+    create_backup(primary, "first")
+    digest = repository.read_manifest("first")["files"][-1]["blocks"][0]["sha256"]
+    last_path = repository.directory / "blocks" / digest[:2] / digest
+    moved_path = last_path.rename(cluster.directory / "block")
+    restore = ("restore", "first", "--data-dir", cluster.directory / "restored")
+    repository.run_command(*restore, fails=True)
+    moved_path.rename(last_path)
+
+    def count_disk_reads(processes: int, action: Callable[[], object]) -> int:
+        initial_count = resource.getrusage(processes).ru_inblock
+        action()
+        return 512 * (resource.getrusage(processes).ru_inblock - initial_count)
+
+    with last_path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        if count_disk_reads(resource.RUSAGE_SELF, file.read) == 0:
+            pytest.skip("the temporary directory has no disk")
+    read_bytes = count_disk_reads(
+        resource.RUSAGE_CHILDREN, lambda: repository.run_command(*restore)
+    )
+    assert read_bytes >= BLOCK_BYTES
 
 
 def test_count_only_intact_backups_as_kept(cluster: Cluster, repository: Repository) -> None:

@@ -115,8 +115,14 @@ fn write_backup(
     })
 }
 
-/// Downloads the backup that one of `total_bytes` would continue.
-fn is_intact(job: &BackupJob, manifest: &Manifest, total_bytes: u64) -> Result<bool> {
+/// Downloads the backup that one of `total_bytes` would continue. Returns whether it is intact, and has
+/// the graph of `store`, which a restore would otherwise rebuild.
+fn may_continue(
+    job: &BackupJob,
+    store: &Store,
+    manifest: &Manifest,
+    total_bytes: u64,
+) -> Result<bool> {
     job.progress.total_bytes.store(total_bytes, Relaxed);
     let report_block = |byte_count| job.progress.add_block(byte_count, false);
     let mut verifier = Verifier::new(&job.repository, &report_block);
@@ -131,7 +137,8 @@ fn is_intact(job: &BackupJob, manifest: &Manifest, total_bytes: u64) -> Result<b
         return Ok(false);
     }
     (job.progress.processed_bytes).store(manifest.summary.total_bytes, Relaxed);
-    Ok(true)
+    let (epoch, has_shared_graph) = store.begin_snapshot().get_graph_version();
+    Ok([(epoch, true), (epoch, has_shared_graph)].contains(&verifier.graph_version))
 }
 
 /// Returns the export, and the files that it continues.
@@ -160,7 +167,7 @@ fn plan_export<'a>(
         let log_bytes = log_sizes.sum::<u64>() + added_bytes;
         let excess_bytes = log_bytes.max(total_bytes.saturating_sub(checkpoint_bytes));
         if excess_bytes as f64 <= MAX_EXCESS_FRACTION * checkpoint_bytes as f64
-            && is_intact(job, &latest, total_bytes)?
+            && may_continue(job, &source.store, &latest, total_bytes)?
         {
             return Ok((export, latest.files));
         }

@@ -4,7 +4,7 @@
 //! `--backup-instance-credentials`.
 
 use crate::Repository;
-use crate::storage::{LONG_RETRY_TIMEOUT, SHORT_RETRY_TIMEOUT, Storage};
+use crate::storage::{CLIENT_RETRY_COUNT, LONG_RETRY_TIMEOUT, SHORT_RETRY_TIMEOUT, Storage};
 use anyhow::{Context, Result, bail, ensure};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key, AwsCredential};
 use object_store::local::LocalFileSystem;
@@ -15,8 +15,6 @@ use std::sync::Arc;
 
 /// Lets the concurrent uploads of a backup share a link of 300 KB/s.
 const REQUEST_TIMEOUT: &str = "120s";
-/// The client's own retries spare a listing of many pages a restart. `Storage` repeats the rest.
-const CLIENT_RETRY_COUNT: usize = 3;
 
 #[derive(Clone, Copy, Eq, PartialEq)]
 pub enum RepositoryAccess {

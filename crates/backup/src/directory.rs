@@ -1,11 +1,16 @@
 //! The two operations on a directory for which `object_store` is unsuitable. Its listing omits an entry
 //! whose `lstat` fails, and its exclusive creation needs hard links.
 
-use crate::storage::ListedObject;
+use crate::storage::{CLIENT_RETRY_COUNT, ListedObject};
 use object_store::path::Path as ObjectPath;
 use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use vecgraft_disk::sync_directory;
+
+/// Spares a listing of many files a restart for one failed call.
+fn retry_call<T>(call: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    (0..CLIENT_RETRY_COUNT).fold(call(), |result, _| result.or_else(|_| call()))
+}
 
 /// Appends the files that are `depth` levels below `prefix`. Fails instead of omitting one.
 pub(crate) fn list_files(
@@ -14,7 +19,7 @@ pub(crate) fn list_files(
     depth: usize,
     objects: &mut Vec<ListedObject>,
 ) -> io::Result<()> {
-    let entries = match fs_err::read_dir(root.join(prefix.as_ref())) {
+    let entries = match retry_call(|| fs_err::read_dir(root.join(prefix.as_ref()))) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         result => result?,
     };
@@ -26,7 +31,7 @@ pub(crate) fn list_files(
         let Some(Ok(path)) = name.map(|name| ObjectPath::parse(format!("{prefix}/{name}"))) else {
             continue;
         };
-        match fs_err::metadata(entry.path()) {
+        match retry_call(|| fs_err::metadata(entry.path())) {
             Ok(metadata) if metadata.is_dir() && depth > 1 => {
                 list_files(root, &path, depth - 1, objects)?;
             }

@@ -14,7 +14,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use tokio::task::spawn_blocking;
 use vecgraft_consensus::mark_backup;
-use vecgraft_disk::{list_file_names, sync_directory};
+use vecgraft_disk::{BlockFile, list_file_names, sync_directory};
 use vecgraft_persistence::{
     LOG_ENTRIES_NAME, PositionCheck, RESTORE_MARKER_NAME, STATE_FILE_NAME, import_log,
 };
@@ -88,6 +88,12 @@ async fn restore_file(
     let mut options = OpenOptions::new();
     let file = options.read(true).write(true).create(true).open(path)?;
     let existing_bytes = file.metadata()?.len();
+    if existing_bytes > 0 {
+        // After a failed fsync, the page cache has bytes that the disk lacks, and the next one succeeds.
+        let cached_file = BlockFile::open(path)?;
+        let _ = cached_file.sync_data();
+        cached_file.evict_cached_pages()?;
+    }
     let file = std::sync::Arc::new(file);
     let restore_block = async |(block, offset): (Block, u64)| {
         let (reader, writer) = (file.clone(), file.clone());

@@ -19,6 +19,8 @@ use tokio::time::{Instant, sleep};
 pub(crate) const LONG_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// For a subcommand, and for a read that a backup can do without.
 pub(crate) const SHORT_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Retries of one call within a request. They spare a listing of many pages or files a restart.
+pub(crate) const CLIENT_RETRY_COUNT: usize = 3;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 

@@ -27,6 +27,8 @@ pub(crate) struct Verifier<'a> {
     pub finds_all_damage: bool,
     /// Those that this verifier has read. Backups share most of their blocks.
     pub intact_blocks: HashSet<Block>,
+    /// The graph epoch of the last intact backup's checkpoint, and whether that has the shared graph.
+    pub graph_version: (u64, bool),
 }
 
 impl<'a> Verifier<'a> {
@@ -37,6 +39,7 @@ impl<'a> Verifier<'a> {
             download_count: MAX_DOWNLOAD_COUNT,
             finds_all_damage: false,
             intact_blocks: HashSet::new(),
+            graph_version: Default::default(),
         }
     }
 
@@ -83,6 +86,7 @@ impl<'a> Verifier<'a> {
             }
             Some(error) => Some(anyhow!("{error}")),
             None => (check.and_then(|check| check.finish(manifest.summary.position)))
+                .map(|graph_version| self.graph_version = graph_version)
                 .err()
                 .map(Into::into),
         };

@@ -19,6 +19,7 @@ pub struct PositionCheck {
     /// The checkpoint's manifest until `cursor` is set, and then the start of an entry.
     buffer: Vec<u8>,
     cursor: Option<Cursor>,
+    graph_version: (u64, bool),
 }
 
 fn get_manifest_name() -> String {
@@ -50,7 +51,7 @@ impl PositionCheck {
                 reader.consume(byte_count);
             }
         }
-        check.finish(expected_position)
+        check.finish(expected_position).map(drop)
     }
 
     fn take_cursor(&mut self) -> Result<Cursor, PersistenceError> {
@@ -59,6 +60,7 @@ impl PositionCheck {
         }
         let bytes = std::mem::take(&mut self.buffer);
         let manifest = CheckpointManifest::decode(&bytes, get_manifest_name().into())?;
+        self.graph_version = manifest.snapshot.get_graph_version();
         Ok(manifest.snapshot.get_cursor())
     }
 
@@ -91,10 +93,11 @@ impl PositionCheck {
         Ok(self)
     }
 
-    pub fn finish(mut self, expected_position: u64) -> Result<(), PersistenceError> {
+    /// Returns the checkpoint's `Manifest::get_graph_version`.
+    pub fn finish(mut self, expected_position: u64) -> Result<(u64, bool), PersistenceError> {
         let position = self.take_cursor()?.position.0;
         match position == expected_position {
-            true => Ok(()),
+            true => Ok(self.graph_version),
             false => Err(PersistenceError::WrongPosition {
                 position,
                 expected_position,

@@ -99,6 +99,11 @@ impl Manifest {
         self.0.cursor
     }
 
+    /// Returns the graph epoch, and whether the snapshot has the shared graph of that epoch.
+    pub fn get_graph_version(&self) -> (u64, bool) {
+        (self.0.catalog.graph_epoch, self.0.has_shared_graph)
+    }
+
     pub fn get_lineage(&self) -> &Lineage {
         &self.0.catalog.lineage
     }
