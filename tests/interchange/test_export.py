@@ -1,5 +1,6 @@
 """An export imports to equal documents, and an incomplete one is refused."""
 
+import gzip
 import json
 
 import numpy as np
@@ -167,3 +168,16 @@ def test_continue_an_export_on_another_node(cluster, tmp_path):
     assert sorted((row["__key"].encode(), row["f"].encode()) for row in rows) == sorted(
         (key, fields[b"f"]) for key, (fields, _) in documents.items()
     )
+
+
+@pytest.mark.parametrize(("name", "open_file"), [("a.jsonl", open), ("a.jsonl.gz", gzip.open)])
+def test_refuse_an_export_that_is_cut_at_the_end_of_a_line(primary, tmp_path, name, open_file):
+    write_documents(primary.connect(), {b"%d" % key: ({b"f": b"1"}, -1) for key in range(5)})
+    run_command(f"export {name} --address {primary.address}", tmp_path)
+    with open_file(tmp_path / name, "rb") as file:
+        part = b"".join(file.readlines()[:-1])
+    command = f"import part.jsonl --address {primary.address}"
+    (tmp_path / "part.jsonl").write_bytes(part)
+    assert "an export of 5 lines, but ends after 4" in run_command(command, tmp_path, 1)
+    (tmp_path / "part.jsonl").write_bytes(part.lstrip())
+    assert "Imported 4 rows" in run_command(command, tmp_path)

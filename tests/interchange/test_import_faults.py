@@ -1,6 +1,7 @@
 """An import skips and damages no row when it is killed, or when the primary is."""
 
 import json
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -8,6 +9,7 @@ import pytest
 
 from harness import wait_until
 from harness.interchange import finish_command, read_documents, run_command, start_command
+from harness.search import execute_commands
 
 # The keys repeat, so a row that is sent out of order leaves a wrong value.
 ROWS = [{"id": index % 15_000, "n": index} for index in range(20_000)]
@@ -49,7 +51,7 @@ def test_resume_a_killed_import(cluster, primary, tmp_path, write_input):
     assert read_documents(primary.connect()) == EXPECTED_DOCUMENTS
 
 
-@pytest.mark.parametrize("change", ["cluster", "data", "file", "flags"])
+@pytest.mark.parametrize("change", ["cluster", "data", "values", "file", "flags"])
 def test_begin_again_after_a_change(cluster, primary, tmp_path, change):
     write_lines(tmp_path / "input")
     kill_import(cluster, primary, tmp_path)
@@ -57,6 +59,8 @@ def test_begin_again_after_a_change(cluster, primary, tmp_path, change):
         primary = cluster.start_primary()
     elif change == "data":
         primary.execute("FLUSHALL")
+    elif change == "values":
+        execute_commands(primary, (("HSET", key, "n", "old") for key in EXPECTED_DOCUMENTS))
     elif change == "file":
         write_lines(tmp_path / "input")
     flags = "--columns n" if change == "flags" else ""
@@ -64,6 +68,24 @@ def test_begin_again_after_a_change(cluster, primary, tmp_path, change):
         f"import input {flags} --address {primary.address}", tmp_path
     )
     assert primary.execute("DBSIZE") == len(EXPECTED_DOCUMENTS)
+    assert primary.execute("HGET", "doc:5000", "n") == b"5000"
+
+
+def test_leave_no_unsent_row_in_the_kernel_after_a_kill(cluster, primary, tmp_path):
+    """A connection that is closed in order delivers them later, after those of the next import."""
+    (tmp_path / "input").write_text((json.dumps({"id": 1, "text": "x" * 4000}) + "\n") * 8000)
+    proxy = cluster.create_proxy(primary)
+    proxy.pause_byte_count = 100_000
+
+    def count_unsent_bytes():
+        sockets = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
+        peer = f"0100007F:{int(proxy.address.rsplit(':')[1]):04X}"
+        return sum(int(own[4].split(":")[0], 16) for own in sockets if own[2] == peer)
+
+    with start_command(f"import input --address {proxy.address}", tmp_path):
+        wait_until(lambda: proxy.forwarded_byte_count >= 100_000, "a part of the import")
+        wait_until(lambda: count_unsent_bytes() > 100_000, "a full send buffer")
+    assert count_unsent_bytes() == 0
 
 
 @pytest.mark.parametrize("fault", ["kill", "failover"])

@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import encode_vector
-from harness.interchange import read_documents, run_command
+from harness.interchange import read_documents, run_command, start_command
 
 SCHEMA = "tags TAG SEPARATOR | price NUMERIC v VECTOR FLAT 6 TYPE FLOAT32 DIM 2 DISTANCE_METRIC L2"
 ROWS = [
@@ -70,6 +70,8 @@ def test_load_variants_of_json_lines_alike(import_fields, tmp_path):
     sparse_rows = [
         {name: value for name, value in row.items() if value is not None} for row in ROWS
     ]
+    block_header = (len(text.encode()) << 3 | 1).to_bytes(3, "little")
+    frame_with_long_window = b"\x28\xb5\x2f\xfd\x00\xa8" + block_header + text.encode()
     for name, content in {
         "plain.jsonl": text.encode(),
         "escaped.ndjson": format_lines(ROWS, separators=(",", ":")).encode(),
@@ -80,6 +82,7 @@ def test_load_variants_of_json_lines_alike(import_fields, tmp_path):
         "big-endian.txt": codecs.BOM_UTF16_BE + text.encode("utf-16-be"),
         "members.jsonl.gz": gzip.compress(first_line + b"\n") + gzip.compress(other_lines),
         "a.jsonl.zst": pa.compress(text.encode(), "zstd", asbytes=True),
+        "skippable.jsonl.zst": b"\x50\x2a\x4d\x18" + bytes(4) + frame_with_long_window,
         "python.jsonl": text.replace("null", "NaN").encode(),
         "sparse.jsonl": format_lines(sparse_rows).encode(),
         "float-ids.jsonl": format_lines(row | {"id": float(row["id"])} for row in ROWS).encode(),
@@ -152,6 +155,11 @@ def test_convert_every_kind_of_value(import_fields, tmp_path):
         "time": (pa.scalar(time, pa.timestamp("ns")), b"-1.5"),
         "amount": (pa.scalar(decimal.Decimal("-0.050"), pa.decimal128(30, 3)), b"-0.05"),
         "uuid": (pa.scalar(uuid.UUID(int=1).bytes, pa.uuid()), str(uuid.UUID(int=1)).encode()),
+        "count": (pa.scalar(1_234_567_936.0, pa.float32()), b"1234567936"),
+        "serial": (pa.scalar(2.0**60), b"1152921504606846976"),
+        "delay": (pa.scalar(1500, pa.duration("ms")), b"1.5"),
+        "delays": (pa.scalar([2_000_000], pa.list_(pa.duration("us"))), b"2"),
+        "outline": (pa.scalar([[1234567.875, 1700000128.0]]), b"[[1234567.875,1700000128]]"),
         "ratio": (pa.scalar(0.1, pa.float32()), b"0.1"),
         "is_new": (pa.scalar(True), b"true"),
         "price": (pa.scalar(True), b"1"),
@@ -171,6 +179,7 @@ def test_convert_every_kind_of_value(import_fields, tmp_path):
         pq.write_table(table, tmp_path / "a.parquet", use_deprecated_int96_timestamps=uses_int96)
         assert import_fields("a.parquet") == {b"doc:" + fields[b"id"]: fields}
     names = ["id", "is_new", "price", "sizes", "other_vector", "v", "images", "matrix"]
+    names += ["outline"]
     (tmp_path / "a.jsonl").write_text(format_lines(table.select(names).to_pylist()))
     expected_fields = {name.encode(): fields[name.encode()] for name in names}
     assert import_fields("a.jsonl") == {b"doc:" + fields[b"id"]: expected_fields}
@@ -234,6 +243,9 @@ def test_name_the_cause_and_the_row_of_bad_input(primary, tmp_path):
         (b'{"id": 2, "v": [1, 2, 3]}', "field \"v\": it has 3 elements, but the index 'i'"),
         (b'{"id": 2, "v": [1, 1e39]}', 'field "v": element 1 is 1e39'),
         (b'{"id": 2, "tags": ["a|b"]}', "field \"tags\": the tag 'a|b' contains '|'"),
+        (b'{"id": 2, "new": ["a,b"]}', "field \"new\": the tag 'a,b' contains ','"),
+        (b'{"id": 2, "price": "n/a"}', 'field "price" of the index "i" is \'n/a\''),
+        (b'{"id": 2, "__position": 1}', 'the field name "__position" is reserved'),
         (b'{"id": 2, "__expiry_unix_ms": 60}', "__expiry_unix_ms is '60'"),
         (b'{"a": ' * 99 + b"1" + b"}" * 99, 'member "a"'),
     ]:
@@ -256,3 +268,83 @@ def test_refuse_a_list_of_numbers_with_a_nan_without_an_index(primary, tmp_path)
     output = run_command(f"import a.jsonl --address {primary.address}", tmp_path, 1)
     assert "element 1 is 'null'" in output
     assert primary.execute("DBSIZE") == 0
+
+
+def test_check_the_first_rows_of_several_files_before_writing(primary, tmp_path):
+    primary.execute(*f"FT.CREATE i PREFIX 1 doc: SCHEMA {SCHEMA}".split())
+    (tmp_path / "a.jsonl").write_text(format_lines(ROWS))
+    (tmp_path / "b.jsonl").write_text(format_lines([{"id": 4, "price": "n/a"}]))
+    output = run_command(f"import a.jsonl b.jsonl --address {primary.address}", tmp_path, 1)
+    assert 'b.jsonl: line 1: field "price"' in output
+    assert primary.execute("DBSIZE") == 0
+
+
+@pytest.mark.parametrize("flags", ["", "--field v", "--index new"])
+def test_store_short_lists_beside_a_vector_as_text(import_fields, tmp_path, flags):
+    rows = [
+        {"id": 1, "v": [0.5, 1, 2], "at": [2.35, 48.85], "sizes": [38.5, 2**60 + 1]},
+        {"id": 2, "v": [0, 1, 2], "at": [2.35, 48.85], "sizes": [38], "tags": [None]},
+    ]
+    (tmp_path / "a.jsonl").write_text(format_lines(rows))
+    assert import_fields(f"a.jsonl {flags}", None) == {
+        b"doc:%d" % row["id"]: {
+            b"id": b"%d" % row["id"],
+            b"v": encode_vector(row["v"]),
+            b"at": b"2.35,48.85",
+            b"sizes": ",".join(map(str, row["sizes"])).encode(),
+        }
+        for row in rows
+    }
+
+
+def test_read_a_named_range_index_of_pandas_as_a_column(import_fields, tmp_path):
+    index = {"kind": "range", "name": "id", "start": 9, "stop": 4, "step": -3}
+    metadata = {"pandas": json.dumps({"index_columns": [index]})}
+    pq.write_table(pa.table({"n": [1, 2]}, metadata=metadata), tmp_path / "a.parquet")
+    assert import_fields("a.parquet") == {
+        b"doc:9": {b"id": b"9", b"n": b"1"},
+        b"doc:6": {b"id": b"6", b"n": b"2"},
+    }
+
+
+def test_convert_partition_names_for_numeric_fields(import_fields, tmp_path):
+    time = datetime.datetime(1970, 1, 1, 0, 0, 1, 500_000)
+    columns = {"day": [datetime.date(1970, 1, 2)], "time": [time], "flag": [True], "n": [20240101]}
+    pq.write_to_dataset(pa.table({"id": [1]} | columns), tmp_path / "a", partition_cols=[*columns])
+    assert import_fields("a", " ".join(f"{name} NUMERIC" for name in columns)) == {
+        b"doc:1": {b"id": b"1", b"day": b"86400", b"time": b"1.5", b"flag": b"1", b"n": b"20240101"}
+    }
+
+
+@pytest.mark.parametrize("marker", ["_delta_log/0.json", ".hoodie/a", "metadata/v1.metadata.json"])
+def test_refuse_a_table_whose_files_hold_deleted_rows(primary, tmp_path, marker):
+    pq.write_to_dataset(pa.table({"id": [1], "n": [1]}), tmp_path / "t/data", partition_cols=["n"])
+    (tmp_path / "t" / marker).parent.mkdir()
+    (tmp_path / "t" / marker).touch()
+    for path in ["t", "t/data/n=1"]:
+        output = run_command(f"import {path} --address {primary.address}", tmp_path, 1)
+        assert "whose files also hold deleted rows" in output
+
+
+def test_keep_the_stored_vectors_from_a_matrix_in_a_partition(primary, tmp_path):
+    for name, value in [("first", 1.0), ("second", 2.0)]:
+        (tmp_path / name / "language=en").mkdir(parents=True)
+        np.save(tmp_path / name / "language=en/a.npy", np.full((2, 2), value))
+    run_command(f"import first --address {primary.address}", tmp_path)
+    assert "another vector" in run_command(
+        f"import second --address {primary.address}", tmp_path, 1
+    )
+    assert primary.execute("HGET", "doc:0", "v") == encode_vector([1, 1])
+
+
+def test_name_a_corrupt_parquet_file_that_makes_the_library_panic(primary, tmp_path):
+    table = pa.table({"id": [1, 2, 3], "t": [["a", "b"], [], ["c"]]})
+    pq.write_table(table, tmp_path / "a", compression="none", write_statistics=False)
+    content, outputs = (tmp_path / "a").read_bytes(), []
+    # These are the pages of the first column.
+    for offset in range(4, 80):
+        (tmp_path / "a.parquet").write_bytes(content[:offset] + b"\0" + content[offset + 1 :])
+        with start_command(f"import a.parquet --address {primary.address}", tmp_path) as process:
+            outputs.append(process.communicate(timeout=60)[0])
+            assert process.returncode in (0, 1), outputs[-1]
+    assert any("a.parquet: it is a corrupt Parquet file" in output for output in outputs)

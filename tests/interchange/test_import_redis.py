@@ -108,3 +108,37 @@ def test_resume_after_a_kill_and_a_lost_connection(start_redis, primary, tmp_pat
     assert "Resuming after" in output
     assert "Retrying" in output
     assert read_documents(primary.connect()) == documents
+
+
+def test_remove_an_expiry_time_that_the_source_has_lost(start_redis, primary, tmp_path):
+    port, source = start_redis()
+    write_documents(primary.connect(), {b"a": ({b"f": b"1"}, 4_000_000_000_000)})
+    write_documents(source, {b"a": ({b"f": b"2"}, -1)})
+    run_command(f"import --from-redis 127.0.0.1:{port} --address {primary.address}", tmp_path)
+    assert read_documents(primary.connect()) == read_documents(source)
+
+
+def test_copy_from_a_redis_at_its_memory_limit(start_redis, primary, tmp_path):
+    port, source = start_redis()
+    write_documents(source, {b"a": ({b"f": b"1"}, 4_000_000_000_000)})
+    source.config_set("maxmemory", 1)
+    run_command(f"import --from-redis 127.0.0.1:{port} --address {primary.address}", tmp_path)
+    assert read_documents(primary.connect()) == read_documents(source)
+
+
+def test_read_exact_expiry_times_from_a_node_of_a_cluster(start_redis, primary, tmp_path):
+    port, source = start_redis(
+        f"--cluster-enabled yes --cluster-port {allocate_port()} --cluster-require-full-coverage no"
+    )
+    source.execute_command("CLUSTER", "ADDSLOTS", source.execute_command("CLUSTER", "KEYSLOT", "a"))
+    wait_until(lambda: source.cluster("info")["cluster_state"] == "ok", "the slot")
+    write_documents(source, {b"a": ({b"f": b"1"}, 4_000_000_000_000)})
+    run_command(f"import --from-redis 127.0.0.1:{port} --address {primary.address}", tmp_path)
+    assert read_documents(primary.connect()) == {b"a": ({b"f": b"1"}, 4_000_000_000_000)}
+    assert "cmdstat_pttl" not in source.info("commandstats")
+
+
+def test_refuse_a_replica_that_has_not_synced(start_redis, primary, tmp_path):
+    port, _ = start_redis(f"--replicaof 127.0.0.1 {allocate_port()}")
+    command = f"import --from-redis 127.0.0.1:{port} --address {primary.address}"
+    assert "a replica without a link to its primary" in run_command(command, tmp_path, 1)

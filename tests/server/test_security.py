@@ -30,6 +30,13 @@ def test_require_password_for_every_command(cluster: Cluster, password_file: Pat
     assert "sesame" not in primary.read_log()
 
 
+def test_accept_the_visible_part_of_a_password_file(cluster: Cluster, password_file: Path) -> None:
+    password_file.write_text("open sesame \r\n")
+    primary = cluster.start_primary(password_file=password_file)
+    for password in ["open sesame", "open sesame "]:
+        assert primary.connect(password=password).ping()
+
+
 def test_sync_only_replica_with_password(cluster: Cluster, password_file: Path) -> None:
     primary = cluster.start_primary(password_file=password_file)
     load_products(primary)

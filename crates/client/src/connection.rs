@@ -87,6 +87,12 @@ impl Connection {
         Ok(self.stream.get_socket().set_read_timeout(timeout)?)
     }
 
+    /// Makes the kernel drop the unsent requests when the connection is closed or the process ends. It
+    /// would otherwise deliver them for minutes, after those of a later connection.
+    pub fn discard_requests_on_close(&self) -> Result<()> {
+        Ok(socket2::SockRef::from(self.stream.get_socket()).set_linger(Some(Duration::ZERO))?)
+    }
+
     pub fn send_bytes(&mut self, bytes: &[u8]) -> Result<()> {
         (self
             .stream

@@ -7,6 +7,7 @@
 
 mod export;
 mod import;
+mod line_count;
 mod manifest;
 mod pipeline;
 mod progress;

@@ -25,30 +25,74 @@ pub enum Value {
     /// A null.
     Missing,
     Text(String),
+    /// From the name of a partition's directory, which does not tell its type.
+    Untyped(String),
     /// In decimal.
     Number(String),
     Bytes(Bytes),
     Boolean(bool),
     /// A list of numbers that has a floating-point type or a fraction.
-    Floats(Vec<f64>),
+    Floats(Vec<f64>, FloatSource),
     List(Vec<Value>),
     /// An object, a structure or a map.
     Map(Vec<(Bytes, Value)>),
 }
 
-impl Value {
-    /// pandas writes a missing number as NaN.
-    pub fn from_float<Float: ToString + Into<f64> + Copy>(number: Float) -> Self {
-        match number.into().is_nan() {
-            true => Self::Missing,
-            false => Self::Number(number.to_string()),
+/// Decides the text of the elements of a list that is no vector.
+#[derive(Clone, Debug, PartialEq)]
+pub enum FloatSource {
+    Float32,
+    Float64,
+    /// The list as the file has it.
+    Json(String),
+}
+
+impl FloatSource {
+    pub fn list_elements(&self, floats: &[f64]) -> Vec<Value> {
+        match self {
+            Self::Float32 => floats
+                .iter()
+                .map(|&own| Value::from_float(own as f32))
+                .collect(),
+            Self::Float64 => floats.iter().copied().map(Value::from_float).collect(),
+            Self::Json(list) => (list[1..list.len() - 1].split(','))
+                .map(|text| Value::from_json_number(text.trim_ascii()))
+                .collect(),
         }
+    }
+}
+
+impl Value {
+    /// A whole number keeps all its digits, and another has the fewest that identify it.
+    pub fn from_float<Float: ToString + Into<f64> + Copy>(number: Float) -> Self {
+        match number.into() {
+            // pandas writes a missing number as NaN.
+            wide if wide.is_nan() => Self::Missing,
+            wide if wide.fract() == 0.0 => Self::Number(format!("{wide:.0}")),
+            _ => Self::Number(number.to_string()),
+        }
+    }
+
+    /// Writes `7.0` and `7e0` as `7`, as they come from Parquet. A number keeps the digits that a 64-bit
+    /// float would round.
+    pub fn from_json_number(text: &str) -> Self {
+        let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
+        let digit_count = mantissa.bytes().filter(u8::is_ascii_digit).count();
+        Self::Number(match text.parse::<f64>() {
+            Ok(number)
+                if digit_count <= f64::DIGITS as usize
+                    && (number.is_normal() || mantissa == text) =>
+            {
+                number.to_string()
+            }
+            _ => text.strip_suffix(".0").unwrap_or(text).to_owned(),
+        })
     }
 
     /// Returns the content of a string, a number or a binary value.
     pub fn get_scalar(&self) -> Option<&[u8]> {
         match self {
-            Self::Text(text) | Self::Number(text) => Some(text.as_bytes()),
+            Self::Text(text) | Self::Untyped(text) | Self::Number(text) => Some(text.as_bytes()),
             Self::Bytes(bytes) => Some(bytes),
             _ => None,
         }
@@ -162,4 +206,17 @@ pub fn get_column_name(field: &[u8]) -> Option<&str> {
     str::from_utf8(field)
         .ok()
         .filter(|name| !name.is_empty() && !RESERVED_COLUMNS.contains(name))
+}
+
+/// Returns `number` divided by 10^`scale`, without trailing zeros.
+pub fn format_decimal(number: i128, scale: i32) -> String {
+    let scale = scale.max(0) as usize;
+    let digits = format!("{:0width$}", number.unsigned_abs(), width = scale + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - scale);
+    let (sign, fraction) = (
+        if number < 0 { "-" } else { "" },
+        fraction.trim_end_matches('0'),
+    );
+    let point = if fraction.is_empty() { "" } else { "." };
+    format!("{sign}{whole}{point}{fraction}")
 }

@@ -1,6 +1,7 @@
 //! Reads the hashes of a cluster or of a Redis with `SCAN`, one page at a time.
 //!
-//! Invariant: the fields and the expiry time of a document come from one transaction.
+//! Invariant: the fields and the expiry time of a cluster's document come from one transaction. Those of
+//! a Redis come from consecutive commands, because at `maxmemory` it refuses to queue even a read.
 
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
@@ -88,8 +89,7 @@ impl Scanner {
         page.next_cursor = Some(parse_number(next_cursor.get_bytes()?)?).filter(|&next| next != 0);
         let keys: Vec<_> =
             (keys.get_elements()?.iter().map(Reply::share_bytes)).collect::<Result<_>>()?;
-        // One transaction for all keys is several times as fast. Its reply can exceed a node's
-        // limits, and Redis Cluster refuses it.
+        // One transaction for all keys is several times as fast. Its reply can exceed a node's limits.
         let is_complete = self.dialect == Dialect::Vecgraft
             && match self.read_documents(connection, &keys, keys.len().max(1), &mut page) {
                 Err(error) if error.is::<Refusal>() => false,
@@ -115,31 +115,39 @@ impl Scanner {
             Dialect::RedisBefore7 => b"PTTL",
             _ => b"PEXPIRETIME",
         };
+        let uses_transactions = self.dialect == Dialect::Vecgraft;
         let mut requests = Vec::new();
         for keys in keys.chunks(transaction_key_count) {
-            encode_command(&mut requests, &[b"MULTI"]);
+            if uses_transactions {
+                encode_command(&mut requests, &[b"MULTI"]);
+            }
             for key in keys {
                 encode_command(&mut requests, &[b"HGETALL", key]);
                 encode_command(&mut requests, &[expiry_command, key]);
             }
-            encode_command(&mut requests, &self.wrap_command(&[b"EXEC"]));
+            if uses_transactions {
+                encode_command(&mut requests, &self.wrap_command(&[b"EXEC"]));
+            }
         }
         connection.send_bytes(&requests)?;
-        let mut replies = Vec::new();
-        let reply_count = 2 * (keys.len() + keys.len().div_ceil(transaction_key_count));
-        for _ in 0..reply_count {
-            replies.push(connection.receive_reply()?);
-        }
-        let transactions = replies.chunks(2 * (transaction_key_count + 1));
+        let count_replies = |key_count: usize| 2 * (key_count + usize::from(uses_transactions));
+        let reply_count =
+            (keys.chunks(transaction_key_count)).map(|keys| count_replies(keys.len()));
+        let replies: Vec<_> = ((0..reply_count.sum()).map(|_: usize| connection.receive_reply()))
+            .collect::<Result<_>>()?;
+        let transactions = replies.chunks(count_replies(transaction_key_count));
         for (keys, replies) in keys.chunks(transaction_key_count).zip(transactions) {
             match replies.iter().find_map(Reply::find_error) {
-                // Only Redis has other types, and there a transaction has one key.
+                // Only Redis has other types, and there each key is read alone.
                 Some(message) if get_error_prefix(message) == "WRONGTYPE" => {
                     page.skipped_count += 1
                 }
                 Some(message) => return Err(Refusal::new(message).into()),
                 None => {
-                    let results = self.unwrap_reply(&replies[replies.len() - 1], page)?;
+                    let results = match uses_transactions {
+                        true => self.unwrap_reply(&replies[replies.len() - 1], page)?,
+                        false => replies,
+                    };
                     ensure!(
                         results.len() == 2 * keys.len(),
                         "EXEC has {} results for {} keys",

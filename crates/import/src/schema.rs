@@ -4,7 +4,8 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use vecgraft_client::resp::Reply;
 use vecgraft_client::{Connection, Refusal};
-use vecgraft_model::{CommandError, ElementType, VectorFormat};
+use vecgraft_model::{CommandError, ElementType, FieldKind, VectorFormat};
+use vecgraft_state::value_check::{check_elements, check_value};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum FieldType {
@@ -18,6 +19,18 @@ pub enum FieldType {
     Numeric,
     Geo,
     Text,
+}
+
+impl FieldType {
+    /// Fails with the reason for which a node refuses `value`.
+    pub fn check_value(&self, value: &[u8]) -> Result<(), String> {
+        match self {
+            Self::Vector { format, metric } => check_elements(*format, metric == "COSINE", value),
+            Self::Numeric => check_value(&FieldKind::Numeric, value),
+            Self::Geo => check_value(&FieldKind::Geo, value),
+            Self::Tag { .. } | Self::Text => Ok(()),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -148,7 +148,9 @@ impl Session {
             Access::Write => self.cluster.discover_primary()?,
             Access::Read => self.find_ready_node()?,
         };
-        self.cluster.connect_with_timeout(node, REPLY_TIMEOUT)
+        let connection = self.cluster.connect_with_timeout(node, REPLY_TIMEOUT)?;
+        connection.discard_requests_on_close()?;
+        Ok(connection)
     }
 
     fn find_ready_node(&self) -> Result<usize> {
@@ -168,7 +170,7 @@ impl Session {
 }
 
 /// Runs a read once the node has reached `position`, which fails if its history lacks that.
-pub fn call_at_position(
+fn call_at_position(
     connection: &mut Connection,
     position: u64,
     arguments: &[&[u8]],

@@ -3,7 +3,8 @@
 use crate::catalog::Catalog;
 use vecgraft_distance::{decode_vector, is_finite_vector};
 use vecgraft_model::{
-    CommandError, ElementType, FieldKind, Metric, POSITION_FIELD, VectorOptions, quote_bytes,
+    CommandError, ElementType, FieldKind, Metric, POSITION_FIELD, VectorFormat, VectorOptions,
+    quote_bytes,
 };
 
 /// Checks a value that a client writes against every index that matches `key`.
@@ -43,7 +44,10 @@ pub fn check_value(kind: &FieldKind, value: &[u8]) -> Result<(), String> {
 }
 
 pub fn check_vector(options: &VectorOptions, vector: &[u8]) -> Result<(), String> {
-    let format = options.format;
+    check_elements(options.format, options.metric == Metric::Cosine, vector)
+}
+
+pub fn check_elements(format: VectorFormat, is_cosine: bool, vector: &[u8]) -> Result<(), String> {
     if vector.len() != format.get_byte_count() {
         let type_name = format.element_type.get_name();
         return Err(format!(
@@ -76,7 +80,7 @@ pub fn check_vector(options: &VectorOptions, vector: &[u8]) -> Result<(), String
             .split_last()
             .is_some_and(|(last, rest)| last & 0x7f == 0 && rest.iter().all(|byte| *byte == 0))
     };
-    if options.metric == Metric::Cosine
+    if is_cosine
         && vector
             .chunks(vector.len() / format.dimension as usize)
             .all(is_zero)

@@ -2,7 +2,8 @@
 
 use super::json_lines::encode_lines;
 use super::parquet::{ColumnBuffers, ParquetWriter, concatenate_files};
-use crate::manifest::Column;
+use crate::line_count::encode_mark;
+use crate::manifest::{Column, Manifest};
 use crate::scan::Document;
 use crate::schema::Index;
 use anyhow::{Result, bail};
@@ -69,25 +70,32 @@ impl Format {
             Self::Parquet => {
                 Block::Columns(ColumnBuffers::from_documents(documents, indexes, columns))
             }
-            Self::JsonLines => Block::Bytes(encode_lines(documents, indexes)?),
-            Self::GzipJsonLines => {
-                // A sequence of gzip members is a gzip file.
-                let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::new(2));
-                encoder.write_all(&encode_lines(documents, indexes)?)?;
-                Block::Bytes(encoder.finish()?)
-            }
+            _ => Block::Bytes(self.compress_text(encode_lines(documents, indexes)?)?),
         })
+    }
+
+    fn compress_text(self, text: Vec<u8>) -> Result<Vec<u8>> {
+        if self != Self::GzipJsonLines {
+            return Ok(text);
+        }
+        // A sequence of gzip members is a gzip file.
+        let mut encoder = GzEncoder::new(Vec::new(), flate2::Compression::new(2));
+        encoder.write_all(&text)?;
+        Ok(encoder.finish()?)
     }
 
     /// Copies the parts without encoding them again.
     pub fn concatenate_parts(
         self,
         part_paths: &[PathBuf],
-        columns: &[Column],
+        manifest: &Manifest,
         mut output: File,
     ) -> Result<File> {
         if self == Self::Parquet {
-            return concatenate_files(part_paths, columns, output);
+            return concatenate_files(part_paths, &manifest.columns, output);
+        }
+        if manifest.document_count > 0 {
+            output.write_all(&self.compress_text(encode_mark(manifest.document_count))?)?;
         }
         for path in part_paths {
             std::io::copy(File::open(path)?.file_mut(), output.file_mut())?;

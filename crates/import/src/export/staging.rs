@@ -109,14 +109,11 @@ impl Staging {
                 .iter()
                 .map(|part| self.directory.join(&part.name)),
         );
-        if let [path] = &part_paths[..] {
+        if let ([path], Format::Parquet) = (&part_paths[..], format) {
             self.rename_to_output(path)?;
         } else {
-            let file = format.concatenate_parts(
-                &part_paths,
-                &manifest.columns,
-                self.create_staged_file()?,
-            )?;
+            let file =
+                format.concatenate_parts(&part_paths, manifest, self.create_staged_file()?)?;
             file.sync_all()?;
             self.rename_to_output(file.path())?;
         }

@@ -1,18 +1,15 @@
 //! Stores how far the acknowledged writes reach, for the next run of the same import.
 //!
-//! Invariant: a run skips rows only if the inputs, the mapping and the indexes are unchanged, and the
-//! same cluster has the position and the key of the last write. Losing the file only costs time.
+//! The file only tells how many rows are worth comparing with the cluster, and `stored_rows` decides
+//! which are skipped. So a lost or outdated file only costs time.
 
-use crate::session::{Session, call_at_position};
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
-use vecgraft_client::Refusal;
 use xxhash_rust::xxh3::xxh3_128;
 
 /// A point in the sequence of all inputs.
-#[derive(Clone, Copy, Default, Deserialize, Serialize)]
+#[derive(Clone, Copy, Default)]
 pub struct Cursor {
     pub input_index: usize,
     /// Within that input.
@@ -24,13 +21,23 @@ pub struct Cursor {
     pub fraction: f64,
 }
 
-#[derive(Default, Deserialize, Serialize)]
+#[derive(Default)]
 pub struct Checkpoint {
     pub cursor: Cursor,
     /// The rows before the cursor that were written.
     pub written_count: u64,
-    pub position: u64,
     pub last_key: Bytes,
+}
+
+impl Checkpoint {
+    /// Moves past a batch of which the cluster has `written_count` rows.
+    pub fn add_batch(&mut self, cursor: Cursor, written_count: usize, last_key: Option<Bytes>) {
+        self.cursor = cursor;
+        self.written_count += written_count as u64;
+        if let Some(key) = last_key {
+            self.last_key = key;
+        }
+    }
 }
 
 pub struct CheckpointFile {
@@ -54,30 +61,9 @@ impl CheckpointFile {
         }
     }
 
-    /// Returns the stored checkpoint if the cluster still has its writes.
-    pub fn load_checkpoint(&self, session: &mut Session) -> Result<Option<Checkpoint>> {
-        let bytes = self.path.as_ref().and_then(|path| fs_err::read(path).ok());
-        let Some(checkpoint) =
-            bytes.and_then(|bytes| serde_json::from_slice::<Checkpoint>(&bytes).ok())
-        else {
-            return Ok(None);
-        };
-        let has_writes = session.run_exchange(|connection, _| {
-            match call_at_position(
-                connection,
-                checkpoint.position,
-                &[b"EXISTS", &checkpoint.last_key],
-            ) {
-                Err(error) if error.is::<Refusal>() => Ok(false),
-                result => Ok(result?.get_integer()? == 1),
-            }
-        })?;
-        if !has_writes {
-            eprintln!(
-                "The cluster lacks the last write of the interrupted import, which therefore begins again."
-            );
-        }
-        Ok(has_writes.then_some(checkpoint))
+    /// Returns the number of rows before the cursor of the stored checkpoint.
+    pub fn load_row_count(&self) -> Option<u64> {
+        serde_json::from_slice(&fs_err::read(self.path.as_ref()?).ok()?).ok()
     }
 
     pub fn store_checkpoint(&mut self, checkpoint: &Checkpoint) {
@@ -105,6 +91,6 @@ impl CheckpointFile {
 fn write_file(path: &Path, checkpoint: &Checkpoint) -> Result<()> {
     let staged_path = path.with_extension("staged");
     fs_err::create_dir_all(path.with_file_name(""))?;
-    fs_err::write(&staged_path, serde_json::to_vec(checkpoint)?)?;
+    fs_err::write(&staged_path, checkpoint.cursor.row_count.to_string())?;
     Ok(fs_err::rename(staged_path, path)?)
 }

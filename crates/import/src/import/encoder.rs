@@ -8,7 +8,9 @@ use crate::source::{FileFormat, Input};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use vecgraft_client::resp::encode_command;
+use vecgraft_model::POSITION_FIELD;
 
 /// A name and a value.
 type Field<'row> = (&'row [u8], Cow<'row, [u8]>);
@@ -16,6 +18,14 @@ type Field<'row> = (&'row [u8], Cow<'row, [u8]>);
 pub struct Hash<'row> {
     pub key: Bytes,
     pub fields: Vec<Field<'row>>,
+    /// `None` leaves that of an existing hash.
+    pub expiry: Option<Expiry>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Expiry {
+    UnixMs(u64),
+    Never,
 }
 
 /// One row's share of `Commands::bytes`.
@@ -37,6 +47,8 @@ pub struct Encoder<'a> {
     pub indexes: &'a [Index],
     /// That of `--index`, which must cover each key that the import builds.
     pub named_index: Option<&'a Index>,
+    /// The fields whose lists of numbers are vectors unless an index has another type for them.
+    pub vector_fields: &'a BTreeSet<Vec<u8>>,
 }
 
 impl Encoder<'_> {
@@ -44,18 +56,31 @@ impl Encoder<'_> {
     pub fn encode_rows(&self, input: &Input, rows: &[Row], first_ordinal: u64) -> Result<Commands> {
         let mut commands = Commands::default();
         for (row, ordinal) in rows.iter().zip(first_ordinal..) {
-            let Some(Hash { key, fields }) = self.build_hash(input, row, ordinal)? else {
+            let Some(Hash {
+                key,
+                fields,
+                expiry,
+            }) = self.build_hash(input, row, ordinal)?
+            else {
                 continue;
             };
             let mut arguments = vec![&b"WITHPOSITION"[..], b"HSET", &key];
             arguments.extend(fields.iter().flat_map(|(name, bytes)| [*name, bytes]));
-            let expiry_text = row.expiry_unix_ms.map(|unix_ms| unix_ms.to_string());
-            let command_list: &[&[&[u8]]] = match &expiry_text {
+            let unix_ms;
+            let expiry_command: Option<&[&[u8]]> = match expiry {
+                None => None,
+                Some(Expiry::Never) => Some(&[b"PERSIST", &key]),
+                Some(Expiry::UnixMs(number)) => {
+                    unix_ms = number.to_string();
+                    Some(&[b"PEXPIREAT", &key, unix_ms.as_bytes()])
+                }
+            };
+            let command_list: &[&[&[u8]]] = match expiry_command {
                 None => &[&arguments],
-                Some(text) => &[
+                Some(command) => &[
                     &[b"MULTI"],
                     &arguments[1..],
-                    &[b"PEXPIREAT", &key, text.as_bytes()],
+                    command,
                     &[b"WITHPOSITION", b"EXEC"],
                 ],
             };
@@ -65,7 +90,7 @@ impl Encoder<'_> {
             commands.writes.push(Write {
                 row_number: row.number,
                 reply_count: command_list.len(),
-                key,
+                key: key.clone(),
             });
         }
         Ok(commands)
@@ -85,8 +110,15 @@ impl Encoder<'_> {
         else {
             return Ok(None);
         };
+        // A row with a whole key is a copy of a hash, also of its lack of an expiry time.
+        let expiry =
+            (row.expiry_unix_ms.map(Expiry::UnixMs)).or(row.key.is_some().then_some(Expiry::Never));
         match self.encode_fields(&key, row) {
-            Ok(fields) => Ok((!fields.is_empty()).then_some(Hash { key, fields })),
+            Ok(fields) => Ok((!fields.is_empty()).then_some(Hash {
+                key,
+                fields,
+                expiry,
+            })),
             Err(error) => Err(match error.downcast_ref() {
                 Some(InvalidElement {
                     index,
@@ -99,6 +131,29 @@ impl Encoder<'_> {
                 _ => error.context(describe_row()),
             }),
         }
+    }
+
+    /// Fails like `build_hash`, and also if a node would refuse one of the values.
+    pub fn check_row(&self, input: &Input, row: &Row, ordinal: u64) -> Result<()> {
+        let Some(Hash { key, fields, .. }) = self.build_hash(input, row, ordinal)? else {
+            return Ok(());
+        };
+        let check_field = |(name, bytes): &Field| {
+            ensure!(
+                *name != POSITION_FIELD,
+                "the field name {} is reserved",
+                quote_name(name)
+            );
+            for (index, field_type) in list_definitions(self.indexes, &key, name) {
+                field_type.check_value(bytes).map_err(|reason| {
+                    let (name, index_name) = (quote_name(name), quote_name(&index.name));
+                    anyhow!("field {name} of the index {index_name} {reason}")
+                })?;
+            }
+            Ok(())
+        };
+        (fields.iter().try_for_each(check_field))
+            .with_context(|| input.describe_row(row.number, row.key.as_deref()))
     }
 
     pub fn build_key(&self, input: &Input, row: &Row, ordinal: u64) -> Result<Option<Bytes>> {
@@ -139,8 +194,10 @@ impl Encoder<'_> {
                 continue;
             };
             let bytes = FieldRules::from_definitions(list_definitions(self.indexes, key, name))
-                .and_then(|rules| {
-                    rules.encode_value(value, self.mapping.is_vector_field(name), row.key.is_some())
+                .and_then(|mut rules| {
+                    rules.is_named_as_vector = self.mapping.is_vector_field(name);
+                    rules.has_vector_lists = self.vector_fields.contains(name);
+                    rules.encode_value(value, row.key.is_some())
                 })
                 .with_context(|| format!("field {}", quote_name(name)))?;
             fields.extend(bytes.map(|bytes| (name, bytes)));

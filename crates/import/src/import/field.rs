@@ -1,12 +1,17 @@
 //! Converts one value to the bytes of a hash field.
 
-use crate::row::{BASE64_MEMBER, Value};
+use crate::row::{BASE64_MEMBER, Value, format_decimal};
 use crate::schema::{FieldType, Index};
 use anyhow::{Context, Result, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use half::{bf16, f16};
+use jiff::Timestamp;
+use jiff::tz::Offset;
 use std::borrow::Cow;
 use vecgraft_model::{ElementType, VectorFormat, quote_bytes};
+
+/// A list of this many floats is a vector unless an index has another type for it.
+pub const MIN_EVIDENT_DIMENSION: usize = 32;
 
 /// What the indexes that cover a key demand of one of its fields.
 #[derive(Default)]
@@ -18,6 +23,10 @@ pub struct FieldRules<'a> {
     /// An index parses the value, and would refuse an empty one.
     is_parsed: bool,
     is_indexed: bool,
+    /// By `--field`.
+    pub is_named_as_vector: bool,
+    /// The first rows have shown that the field's lists of numbers are vectors.
+    pub has_vector_lists: bool,
 }
 
 impl<'a> FieldRules<'a> {
@@ -53,31 +62,45 @@ impl<'a> FieldRules<'a> {
     pub fn encode_value<'value>(
         &self,
         value: &'value Value,
-        is_named_as_vector: bool,
         is_verbatim: bool,
     ) -> Result<Option<Cow<'value, [u8]>>> {
-        let is_vector = self.vector_format.is_some() || is_named_as_vector;
+        let is_vector_list = match value {
+            Value::Floats(floats, _) => {
+                self.has_vector_lists || is_verbatim || floats.len() >= MIN_EVIDENT_DIMENSION
+            }
+            Value::List(elements) => self.has_vector_lists || is_incomplete_vector(elements),
+            _ => false,
+        };
+        let is_vector = self.vector_format.is_some()
+            || self.is_named_as_vector
+            || is_vector_list && !self.is_indexed;
         Ok(Some(match value {
             Value::Missing => return Ok(None),
             Value::List(elements) if elements.is_empty() => return Ok(None),
             Value::Bytes(bytes) => self.check_packed_vector(bytes)?.into(),
-            Value::Text(text) if is_verbatim => self.check_packed_vector(text.as_bytes())?.into(),
-            Value::Text(text)
+            Value::Text(text) | Value::Untyped(text) if is_verbatim => {
+                self.check_packed_vector(text.as_bytes())?.into()
+            }
+            Value::Text(text) | Value::Untyped(text)
                 if (is_vector || self.is_parsed) && matches!(text.trim(), "" | "[]") =>
             {
                 return Ok(None);
             }
             _ if is_vector => self.encode_vector(&parse_vector(value)?)?.into(),
-            Value::List(elements) if !self.is_indexed && is_incomplete_vector(elements) => {
-                self.encode_vector(&parse_vector(value)?)?.into()
+            Value::List(elements) if elements.iter().all(|own| *own == Value::Missing) => {
+                return Ok(None);
             }
-            Value::Floats(floats) if !self.is_indexed => self.encode_vector(floats)?.into(),
-            Value::Text(text) if self.is_parsed => text.trim().as_bytes().into(),
-            Value::Text(text) | Value::Number(text) => text.as_bytes().into(),
+            Value::Untyped(text) if self.is_numeric => convert_to_number(text.trim()),
+            Value::Text(text) | Value::Untyped(text) if self.is_parsed => {
+                text.trim().as_bytes().into()
+            }
+            Value::Text(text) | Value::Untyped(text) | Value::Number(text) => {
+                text.as_bytes().into()
+            }
             Value::Boolean(is_true) if self.is_numeric => vec![b'0' + u8::from(*is_true)].into(),
-            Value::Floats(floats) => self
-                .join_elements(&Vec::from_iter(floats.iter().map(convert_float)))?
-                .into(),
+            Value::Floats(floats, source) => {
+                self.join_elements(&source.list_elements(floats))?.into()
+            }
             Value::List(elements) if !elements.iter().any(is_nested) => {
                 self.join_elements(elements)?.into()
             }
@@ -109,10 +132,12 @@ impl<'a> FieldRules<'a> {
             let text = element
                 .get_scalar()
                 .map_or_else(|| format_json(element).into_bytes().into(), Cow::from);
-            if let Some(separator) = self.separator {
+            // The words of a TEXT field do not depend on where its elements end.
+            if let Some(separator) = self.separator.or((!self.is_indexed).then_some(b",")) {
                 ensure!(
                     !text.iter().any(|byte| separator.contains(byte)),
-                    "the tag {} contains {}: give the TAG field another SEPARATOR",
+                    "the tag {} contains {}: first index the field as a TAG with another SEPARATOR or \
+                     as TEXT, or leave it out with --columns",
                     quote_bytes(&text),
                     quote_bytes(separator)
                 );
@@ -203,7 +228,7 @@ pub fn parse_vector(value: &Value) -> Result<Cow<'_, [f64]>> {
         vecgraft_client::resp::parse_number::<f64>(text).with_context(|| format!("element {index}"))
     };
     Ok(match value {
-        Value::Floats(floats) => floats.into(),
+        Value::Floats(floats, _) => floats.into(),
         Value::List(elements) => {
             if let Some(index) = elements
                 .iter()
@@ -237,22 +262,34 @@ pub fn parse_vector(value: &Value) -> Result<Cow<'_, [f64]>> {
     })
 }
 
-/// Writes a number that came from a 32-bit float as 8.1, and not as 8.100000381469727.
-fn convert_float(&float: &f64) -> Value {
-    match f64::from(float as f32) == float {
-        true => Value::from_float(float as f32),
-        false => Value::from_float(float),
-    }
+/// Converts a boolean, a date or a time as in a Parquet column, and returns any other text unchanged.
+fn convert_to_number(text: &str) -> Cow<'_, [u8]> {
+    let parse_time = || {
+        let parse_in_utc = |_| Offset::UTC.to_timestamp(text.parse()?);
+        text.parse::<Timestamp>().or_else(parse_in_utc).ok()
+    };
+    let number = match text.to_ascii_lowercase().parse::<bool>() {
+        Ok(is_true) => Some(u8::from(is_true).to_string()),
+        // `20240101` is a date too.
+        _ if text.parse::<f64>().is_ok() => None,
+        _ => parse_time().map(|time| format_decimal(time.as_nanosecond(), 9)),
+    };
+    number.map_or(text.as_bytes().into(), |number| number.into_bytes().into())
 }
 
 /// The readers turn NaN into a missing element.
 fn is_incomplete_vector(elements: &[Value]) -> bool {
-    elements.contains(&Value::Missing)
-        && (elements.iter()).all(|element| matches!(element, Value::Missing | Value::Number(_)))
+    let count_elements =
+        |is_counted: fn(&&Value) -> bool| elements.iter().filter(is_counted).count();
+    let missing_count = count_elements(|own| **own == Value::Missing);
+    let number_count = count_elements(|own| matches!(own, Value::Number(_)));
+    missing_count > 0
+        && missing_count + number_count == elements.len()
+        && (number_count > 0 || missing_count >= MIN_EVIDENT_DIMENSION)
 }
 
 fn is_nested(value: &Value) -> bool {
-    matches!(value, Value::Floats(_) | Value::List(_) | Value::Map(_))
+    matches!(value, Value::Floats(..) | Value::List(_) | Value::Map(_))
 }
 
 /// Sorts the members of a map and omits its nulls, so that all file formats give one text.
@@ -266,7 +303,7 @@ fn format_json(value: &Value) -> String {
     };
     match value {
         Value::Missing => "null".to_owned(),
-        Value::Text(text) => quote_text(text),
+        Value::Text(text) | Value::Untyped(text) => quote_text(text),
         Value::Number(text) if text.ends_with("inf") => quote_text(text),
         Value::Number(text) => text.clone(),
         Value::Bytes(bytes) => format!(
@@ -274,7 +311,7 @@ fn format_json(value: &Value) -> String {
             BASE64_STANDARD.encode(bytes)
         ),
         Value::Boolean(is_true) => is_true.to_string(),
-        Value::Floats(floats) => format_list(&Vec::from_iter(floats.iter().map(convert_float))),
+        Value::Floats(floats, source) => format_list(&source.list_elements(floats)),
         Value::List(elements) => format_list(elements),
         Value::Map(members) => {
             let members = members

@@ -7,21 +7,21 @@ mod options;
 mod preparation;
 mod reader;
 mod sender;
+mod stored_rows;
 
 pub use options::ImportOptions;
 
 use crate::pipeline::run_pipeline;
-use crate::row::{Row, quote_name};
-use crate::session::{Access, Session, receive_success};
+use crate::row::quote_name;
+use crate::session::{Access, Session};
 use crate::source::{FileFormat, Input, RedisInput, list_files};
 use anyhow::{Result, ensure};
 use checkpoint::{Checkpoint, CheckpointFile, Cursor};
-use encoder::{Encoder, Hash};
 use preparation::Schema;
 use reader::{InputBatch, Reader};
 use sender::Sender;
 use std::time::Instant;
-use vecgraft_client::resp::{Reply, encode_command};
+use stored_rows::{check_stored_vectors, skip_stored_rows};
 
 /// Imports every row, or continues where the same import stopped.
 pub fn run_import(options: ImportOptions) -> Result<()> {
@@ -50,9 +50,12 @@ pub fn run_import(options: ImportOptions) -> Result<()> {
     if options.restart {
         checkpoint_file.remove_checkpoint()?;
     }
-    let checkpoint = checkpoint_file
-        .load_checkpoint(&mut session)?
-        .unwrap_or_default();
+    let row_count = checkpoint_file.load_row_count().unwrap_or(0);
+    if row_count > 0 {
+        eprintln!("Comparing the {row_count} rows of an interrupted import with the cluster.");
+    }
+    let reader = Reader::new(&inputs, mapping, Cursor::default());
+    let checkpoint = skip_stored_rows(&mut session, reader, &encoder, row_count)?;
     let cursor = checkpoint.cursor;
     if cursor.row_count > 0 {
         eprintln!(
@@ -104,53 +107,6 @@ fn list_inputs(options: &ImportOptions) -> Result<Vec<Input>> {
 
 fn is_matrix(input: &Input) -> bool {
     input.get_format() == Some(FileFormat::Matrix)
-}
-
-/// Fails if matrices that are numbered from 0 would replace another vector. Repeating an import
-/// replaces none.
-fn check_stored_vectors(
-    session: &mut Session,
-    mut reader: Reader,
-    encoder: &Encoder,
-) -> Result<()> {
-    let key_count =
-        session.run_exchange(|connection, _| connection.call_binary_command(&[b"DBSIZE"]))?;
-    if key_count.get_integer()? == 0 {
-        return Ok(());
-    }
-    let encode_reads = |input: &Input, rows: &[Row], first_ordinal| {
-        let (mut requests, mut vectors) = (Vec::new(), Vec::new());
-        for (row, ordinal) in rows.iter().zip(first_ordinal..) {
-            if let Some(Hash { key, fields }) = encoder.build_hash(input, row, ordinal)? {
-                encode_command(&mut requests, &[b"HGET", &key, fields[0].0]);
-                vectors.push((key, fields[0].1.to_vec()));
-            }
-        }
-        Ok((requests, vectors))
-    };
-    run_pipeline(
-        || reader.read_batch(),
-        |batch| batch.convert_rows(encode_reads),
-        |(requests, vectors)| {
-            let replies: Vec<Reply> = session.run_exchange(|connection, _| {
-                connection.send_bytes(&requests)?;
-                vectors
-                    .iter()
-                    .map(|_| receive_success(connection))
-                    .collect()
-            })?;
-            for ((key, vector), reply) in vectors.iter().zip(replies) {
-                ensure!(
-                    reply == Reply::Nil || reply.get_bytes()? == vector,
-                    "the key {} holds another vector, so nothing was imported: to add this file, \
-                     pass the number of rows imported so far as --first-id, or another --prefix; to \
-                     replace the stored vectors, pass --first-id 0",
-                    quote_name(key)
-                );
-            }
-            Ok(())
-        },
-    )
 }
 
 fn print_summary(checkpoint: &Checkpoint, start_time: Instant) {

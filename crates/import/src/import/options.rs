@@ -67,7 +67,7 @@ pub(super) struct Mapping {
     /// Stores columns under other names, as COLUMN=FIELD[,COLUMN=FIELD…]
     #[arg(long = "rename", env = "VECGRAFT_RENAME", value_delimiter = ',', value_parser = parse_renaming)]
     pub renamings: Vec<(String, String)>,
-    /// Hash field that holds the vector [default: v for a matrix; otherwise each list of floats]
+    /// Hash field that holds the vector [default: v for a matrix; otherwise the long lists of floats]
     #[arg(long, env = "VECGRAFT_FIELD")]
     pub field: Option<String>,
 }

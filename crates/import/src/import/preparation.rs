@@ -1,7 +1,7 @@
 //! Checks the flags and the indexes against the first rows, before anything is written.
 
 use super::encoder::Encoder;
-use super::field::parse_vector;
+use super::field::{MIN_EVIDENT_DIMENSION, parse_vector};
 use super::options::{ImportOptions, Mapping};
 use crate::row::{Row, Value, format_names, is_within, quote_name};
 use crate::schema::{FieldType, Index};
@@ -14,8 +14,9 @@ use vecgraft_model::{ElementType, VectorFormat};
 
 /// The first rows of an import.
 pub struct Sample<'a> {
+    /// That of the first row.
     pub input: &'a Input,
-    pub rows: Vec<Row>,
+    pub rows: Vec<(&'a Input, Row)>,
 }
 
 pub struct Schema {
@@ -24,6 +25,8 @@ pub struct Schema {
     named_index: Option<bytes::Bytes>,
     /// The cluster does not have that index yet.
     is_named_index_new: bool,
+    /// See `Sample::list_vector_fields`.
+    vector_fields: BTreeSet<Vec<u8>>,
 }
 
 impl Schema {
@@ -38,16 +41,14 @@ impl Schema {
             indexes,
             named_index: None,
             is_named_index_new: false,
+            vector_fields: BTreeSet::new(),
         };
         let Some(sample) = sample else {
             return Ok(schema);
         };
         let mapping = &options.mapping;
-        let describe_input = || format!("cannot import {}", sample.input);
-        schema
-            .check_keys(mapping, sample)
-            .with_context(describe_input)?;
-        check_column_names(mapping, sample).with_context(describe_input)?;
+        schema.check_keys(mapping, sample)?;
+        check_column_names(mapping, sample).with_context(|| describe_input(sample.input))?;
         if let Some(name) = &options.index {
             match session
                 .run_exchange(|connection, _| Index::fetch_one(connection, name.as_bytes()))?
@@ -71,6 +72,7 @@ impl Schema {
                 }
             }
         }
+        schema.vector_fields = sample.list_vector_fields(mapping, &schema.indexes);
         // The named index comes first, so that the message is about it.
         let named_index = schema.find_named_index().map(std::slice::from_ref);
         for indexes in named_index.into_iter().chain([&schema.indexes[..]]) {
@@ -78,9 +80,9 @@ impl Schema {
                 indexes,
                 ..schema.create_encoder(mapping)
             };
-            encoder
-                .encode_rows(sample.input, &sample.rows, 0)
-                .with_context(describe_input)?;
+            for ((input, row), ordinal) in sample.rows.iter().zip(0..) {
+                (encoder.check_row(input, row, ordinal)).with_context(|| describe_input(input))?;
+            }
         }
         Ok(schema)
     }
@@ -90,6 +92,7 @@ impl Schema {
             mapping,
             indexes: &self.indexes,
             named_index: self.find_named_index(),
+            vector_fields: &self.vector_fields,
         }
     }
 
@@ -114,19 +117,22 @@ impl Schema {
     }
 
     fn check_keys(&self, mapping: &Mapping, sample: &Sample) -> Result<()> {
-        for (row, ordinal) in sample.rows.iter().zip(0..) {
-            (self
-                .create_encoder(mapping)
-                .build_key(sample.input, row, ordinal))
-            .with_context(|| sample.input.describe_row(row.number, None))?;
+        for ((input, row), ordinal) in sample.rows.iter().zip(0..) {
+            (self.create_encoder(mapping).build_key(input, row, ordinal))
+                .with_context(|| input.describe_row(row.number, None))
+                .with_context(|| describe_input(input))?;
         }
         Ok(())
     }
 }
 
+fn describe_input(input: &Input) -> String {
+    format!("cannot import {input}")
+}
+
 impl Sample<'_> {
     fn has_whole_keys(&self) -> bool {
-        self.rows.iter().any(|row| row.key.is_some())
+        self.rows.iter().any(|(_, row)| row.key.is_some())
     }
 
     /// Returns the stored values, by the name of their hash field.
@@ -134,12 +140,44 @@ impl Sample<'_> {
         &'a self,
         mapping: &'a Mapping,
     ) -> impl Iterator<Item = (&'a [u8], &'a Value)> {
-        self.rows.iter().flat_map(|row| {
+        self.rows.iter().flat_map(|(_, row)| {
             let values = row.values.iter();
             values.filter_map(|(column, value)| {
                 Some((mapping.get_field_name(column, row.key.is_some())?, value))
             })
         })
+    }
+
+    /// Returns the fields whose lists of numbers are vectors even without an index or `--field`.
+    ///
+    /// Coordinates and sizes are lists of floats too. So short lists are vectors only if they have one
+    /// length, and no flag, column or index has a longer vector.
+    fn list_vector_fields(&self, mapping: &Mapping, indexes: &[Index]) -> BTreeSet<Vec<u8>> {
+        let mut lengths = BTreeMap::<&[u8], BTreeSet<usize>>::new();
+        for (field, value) in self.list_values(mapping) {
+            if let Value::Floats(floats, _) = value {
+                lengths.entry(field).or_default().insert(floats.len());
+            }
+        }
+        for (field, value) in self.list_values(mapping) {
+            if let (Value::List(elements), Some(lengths)) = (value, lengths.get_mut(field)) {
+                lengths.extend((!elements.is_empty()).then_some(elements.len()));
+            }
+        }
+        let prefix = mapping.get_prefix(self.has_whole_keys()).as_bytes();
+        let dimensions = (indexes.iter().filter(|index| index.covers_key(prefix)))
+            .flat_map(Index::list_vector_fields)
+            .map(|(_, format, _)| format.dimension as usize);
+        let regular_lengths = lengths.values().filter(|own| own.len() == 1).flatten();
+        let max_length = regular_lengths.copied().chain(dimensions).max();
+        let is_vector = |own: &BTreeSet<usize>| {
+            let length = own.last().copied();
+            length >= Some(MIN_EVIDENT_DIMENSION)
+                || mapping.field.is_none() && own.len() == 1 && length == max_length
+                || self.has_whole_keys()
+        };
+        lengths.retain(|_, own| is_vector(own));
+        lengths.into_keys().map(<[u8]>::to_vec).collect()
     }
 
     fn list_fields<'a>(&'a self, mapping: &'a Mapping) -> BTreeSet<&'a [u8]> {
@@ -148,7 +186,7 @@ impl Sample<'_> {
 }
 
 fn check_column_names(mapping: &Mapping, sample: &Sample) -> Result<()> {
-    let values = sample.rows.iter().flat_map(|row| &row.values);
+    let values = sample.rows.iter().flat_map(|(_, row)| &row.values);
     let columns = BTreeSet::from_iter(values.map(|(name, _)| &name[..]));
     let mut names = (mapping.columns.iter()).chain(mapping.renamings.iter().map(|(name, _)| name));
     let fields = sample.list_fields(mapping);
@@ -223,7 +261,7 @@ fn plan_index(name: &str, options: &ImportOptions, sample: &Sample) -> Result<In
     for (field, value) in sample.list_values(mapping) {
         let is_vector = match mapping.field {
             Some(_) => mapping.is_vector_field(field) && *value != Value::Missing,
-            None => matches!(value, Value::Floats(_)),
+            None => matches!(value, Value::Floats(..)),
         };
         if is_vector {
             let vector =
@@ -235,7 +273,10 @@ fn plan_index(name: &str, options: &ImportOptions, sample: &Sample) -> Result<In
     }
     // A single candidate stays, so that the error names its row with another length.
     if lengths.len() > 1 {
-        lengths.retain(|_, lengths| lengths.iter().all(|length| *length == lengths[0]));
+        let vector_fields = sample.list_vector_fields(mapping, &[]);
+        lengths.retain(|field, lengths| {
+            vector_fields.contains(*field) && lengths.iter().all(|length| *length == lengths[0])
+        });
     }
     ensure!(
         !lengths.is_empty(),

@@ -77,17 +77,20 @@ impl<'a> Reader<'a> {
         Ok(None)
     }
 
-    /// Returns the first batch that has rows.
+    /// Returns the first batches that have `SAMPLE_ROW_COUNT` rows together, or `None` without a row.
     pub fn read_sample(mut self) -> Result<Option<Sample<'a>>> {
-        while let Some(InputBatch { input, batch, .. }) = self.read_batch()? {
-            let rows = input
+        const SAMPLE_ROW_COUNT: usize = 256;
+        let mut rows = Vec::new();
+        while rows.len() < SAMPLE_ROW_COUNT
+            && let Some(InputBatch { input, batch, .. }) = self.read_batch()?
+        {
+            let decoded_rows = input
                 .decode_rows(batch)
                 .with_context(|| format!("cannot import {input}"))?;
-            if !rows.is_empty() {
-                return Ok(Some(Sample { input, rows }));
-            }
+            rows.extend(decoded_rows.into_iter().map(|row| (input, row)));
         }
-        Ok(None)
+        let first_input = rows.first().map(|&(input, _)| input);
+        Ok(first_input.map(|input| Sample { input, rows }))
     }
 
     fn read_input(&mut self, input: &Input) -> Result<Option<Batch>> {

@@ -39,7 +39,6 @@ impl<'a> Sender<'a> {
         checkpoint: Checkpoint,
         checkpoint_file: CheckpointFile,
     ) -> Self {
-        session.position = checkpoint.position;
         Self {
             session,
             inputs,
@@ -114,18 +113,15 @@ impl<'a> Sender<'a> {
     }
 
     fn complete_oldest_batch(&mut self, position: u64) {
-        let (mut commands, cursor) = self
+        let (commands, cursor) = self
             .pending_batches
             .pop_front()
             .expect("a batch is pending");
         self.sent_count -= 1;
         self.session.position = self.session.position.max(position);
         let checkpoint = &mut self.checkpoint;
-        (checkpoint.cursor, checkpoint.position) = (cursor, self.session.position);
-        checkpoint.written_count += commands.writes.len() as u64;
-        if let Some(write) = commands.writes.pop() {
-            checkpoint.last_key = write.key;
-        }
+        let last_key = commands.writes.last().map(|write| write.key.clone());
+        checkpoint.add_batch(cursor, commands.writes.len(), last_key);
         self.progress.report_rows(cursor.row_count, cursor.fraction);
         if Instant::now() >= self.next_checkpoint_time {
             self.checkpoint_file.store_checkpoint(checkpoint);

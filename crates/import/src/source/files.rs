@@ -11,6 +11,12 @@ use vecgraft_bench::dataset::files::MatrixFile;
 const HEADER_BYTES: u64 = 512;
 /// Hive, Spark and Arrow name the partition of nulls so.
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+const TABLE_MARKERS: [(&str, &str); 4] = [
+    ("_delta_log", "a Delta"),
+    (".hoodie", "a Hudi"),
+    (".hoodie_partition_metadata", "a Hudi"),
+    (".hoodie_partition_metadata.parquet", "a Hudi"),
+];
 const UNSUPPORTED_SIGNATURES: [(&[u8], &str); 7] = [
     (
         b"PK\x03\x04",
@@ -97,11 +103,7 @@ fn push_files(
     if let Some(manifest) = read_complete_manifest(path)? {
         manifest.check_parts(path)?;
     }
-    ensure!(
-        !path.join("_delta_log").exists(),
-        "{} is a Delta table, whose files also hold deleted rows: write it as plain Parquet",
-        path.display()
-    );
+    check_table_format(path)?;
     let entries = fs_err::read_dir(path)?.map(|entry| Ok(entry?.file_name()));
     let mut names: Vec<_> = entries.collect::<Result<_>>()?;
     names.sort_by_cached_key(|name| (split_numbers(name.as_encoded_bytes()), name.clone()));
@@ -117,6 +119,33 @@ fn push_files(
             continue;
         }
         push_files(&entry_path, &partition, files)?;
+    }
+    Ok(())
+}
+
+/// Fails if `directory` is a table, or a partition of one, whose current rows only its log tells.
+fn check_table_format(directory: &Path) -> Result<()> {
+    for table in fs_err::canonicalize(directory)?.ancestors() {
+        let has_iceberg_metadata = || {
+            let entries = fs_err::read_dir(table.join("metadata"))
+                .into_iter()
+                .flatten();
+            (entries.flatten())
+                .any(|own| own.file_name().to_string_lossy().contains(".metadata.json"))
+        };
+        let marker = (TABLE_MARKERS.iter()).find(|(name, _)| table.join(name).exists());
+        if let Some(format) = (marker.map(|(_, format)| *format))
+            .or_else(|| has_iceberg_metadata().then_some("an Iceberg"))
+        {
+            bail!(
+                "{} is {format} table, whose files also hold deleted rows: write it as plain Parquet",
+                table.display()
+            );
+        }
+        let name = table.file_name().unwrap_or_default().to_string_lossy();
+        if name != "data" && !name.contains('=') {
+            break;
+        }
     }
     Ok(())
 }
@@ -177,7 +206,10 @@ fn detect_format(path: &Path) -> Result<FileFormat> {
             ([b'P', b'A', b'R', b'1', ..], _) => FileFormat::Parquet,
             (_, "fbin" | "npy") => return Err(matrix_error),
             ([0x1f, 0x8b, ..], _) => FileFormat::JsonLines(Compression::Gzip),
-            ([0x28, 0xb5, 0x2f, 0xfd, ..], _) => FileFormat::JsonLines(Compression::Zstd),
+            // A frame, or a skippable frame.
+            ([0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..], _) => {
+                FileFormat::JsonLines(Compression::Zstd)
+            }
             (_, "parquet") => FileFormat::Parquet,
             (_, "csv" | "tsv") => bail!(
                 "{} is a CSV file: convert it to Parquet or JSON Lines",

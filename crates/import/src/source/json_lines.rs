@@ -2,7 +2,8 @@
 
 use super::batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ROW_COUNT, Source};
 use super::files::Compression;
-use crate::row::{BASE64_MEMBER, Row, Value};
+use crate::line_count::{MARK_BYTES, decode_mark};
+use crate::row::{BASE64_MEMBER, FloatSource, Row, Value};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
@@ -19,6 +20,8 @@ const MAX_LINE_BYTES: usize = 512 << 20;
 const MAX_NESTING_DEPTH: usize = 32;
 /// In one line, which is parsed again for each.
 const MAX_NAN_COUNT: usize = 256;
+/// That of `zstd --long=31`, which is the greatest.
+const MAX_ZSTD_WINDOW_LOG: u32 = 31;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Concatenated files have one at the start of each.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
@@ -28,6 +31,8 @@ pub struct JsonLinesSource {
     /// Shares its position with the file in `reader`.
     file: fs_err::File,
     line_count: u64,
+    /// That which an export has declared, or 0.
+    min_line_count: u64,
 }
 
 impl JsonLinesSource {
@@ -36,11 +41,23 @@ impl JsonLinesSource {
         let reader: Box<dyn Read + Send> = match compression {
             Compression::None => Box::new(file.try_clone()?),
             Compression::Gzip => Box::new(flate2::read::MultiGzDecoder::new(file.try_clone()?)),
-            Compression::Zstd => Box::new(zstd::Decoder::new(file.try_clone()?)?),
+            Compression::Zstd => {
+                let mut decoder = zstd::Decoder::new(file.try_clone()?)?;
+                decoder.window_log_max(MAX_ZSTD_WINDOW_LOG)?;
+                Box::new(decoder)
+            }
         };
-        let reader = DecodeReaderBytesBuilder::new()
+        let mut reader = DecodeReaderBytesBuilder::new()
             .utf8_passthru(true)
             .build(reader);
+        let mut head = Vec::new();
+        (reader
+            .by_ref()
+            .take(MARK_BYTES as u64)
+            .read_to_end(&mut head))
+        .context("cannot read line 1: the file is truncated or damaged")?;
+        let min_line_count = decode_mark(&head).unwrap_or(0);
+        let reader = std::io::Cursor::new(head).chain(reader);
         let mut reader: BufReader<Box<dyn Read + Send>> =
             BufReader::with_capacity(READ_BUFFER_BYTES, Box::new(reader));
         for _ in 0..line_count {
@@ -50,6 +67,7 @@ impl JsonLinesSource {
             reader,
             file,
             line_count,
+            min_line_count,
         })
     }
 }
@@ -65,6 +83,13 @@ impl Source for JsonLinesSource {
                 format!("cannot read line {number}: the file is truncated or damaged")
             })?;
             if byte_count == 0 {
+                ensure!(
+                    self.line_count >= self.min_line_count,
+                    "it is an export of {} lines, but ends after {}; to import only these, remove the \
+                     white space at the start of line 1",
+                    self.min_line_count,
+                    self.line_count
+                );
                 break;
             }
             ensure!(
@@ -193,7 +218,7 @@ fn parse_value(text: &str, depth: usize) -> Result<Value> {
             members => Value::Map(members),
         },
         b'[' => match parse_floats(text) {
-            Some(floats) => Value::Floats(floats),
+            Some(floats) => Value::Floats(floats, FloatSource::Json(text.to_owned())),
             None => {
                 let elements = serde_json::from_str::<Vec<&RawValue>>(text)?.into_iter();
                 Value::List(
@@ -203,7 +228,7 @@ fn parse_value(text: &str, depth: usize) -> Result<Value> {
                 )
             }
         },
-        _ => Value::Number(normalize_number(text)),
+        _ => Value::from_json_number(text),
     })
 }
 
@@ -222,19 +247,4 @@ fn parse_floats(list: &str) -> Option<Vec<f64>> {
         rest = rest[length..].trim_ascii_start().get(1..)?;
     }
     Some(floats)
-}
-
-/// Writes `7.0` and `7e0` as `7`, as they come from Parquet. A number keeps the digits that a 64-bit
-/// float would round.
-fn normalize_number(text: &str) -> String {
-    let mantissa = text.split(['e', 'E']).next().unwrap_or(text);
-    let digit_count = mantissa.bytes().filter(u8::is_ascii_digit).count();
-    match text.parse::<f64>() {
-        Ok(number)
-            if digit_count <= f64::DIGITS as usize && (number.is_normal() || mantissa == text) =>
-        {
-            number.to_string()
-        }
-        _ => text.strip_suffix(".0").unwrap_or(text).to_owned(),
-    }
 }

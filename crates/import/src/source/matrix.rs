@@ -1,7 +1,7 @@
 //! The vectors of an .fbin or .npy file. An offset is a row index.
 
 use super::batch::{Batch, MAX_BATCH_ROW_COUNT, Source};
-use crate::row::{Row, Value};
+use crate::row::{FloatSource, Row, Value};
 use anyhow::Result;
 use bytes::Bytes;
 use std::path::Path;
@@ -37,9 +37,16 @@ impl Source for MatrixSource {
         let decode_rows = move || {
             let mut elements = Vec::new();
             matrix.append_converted_rows(first_row, row_count, &mut elements, f64::from)?;
+            let source = match matrix.element_bytes {
+                8 => FloatSource::Float64,
+                _ => FloatSource::Float32,
+            };
             let create_row = |(vector, number): (&[f64], u64)| Row {
                 number,
-                values: vec![(column.clone(), Value::Floats(vector.to_vec()))],
+                values: vec![(
+                    column.clone(),
+                    Value::Floats(vector.to_vec(), source.clone()),
+                )],
                 ..Row::default()
             };
             let vectors = elements.chunks(matrix.column_count);

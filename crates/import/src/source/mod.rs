@@ -83,7 +83,7 @@ impl Input {
                 for row in rows.iter_mut().filter(|row| row.find_value(name).is_none()) {
                     row.push_value(
                         name.clone(),
-                        text.clone().map_or(Value::Missing, Value::Text),
+                        text.clone().map_or(Value::Missing, Value::Untyped),
                     );
                 }
             }

@@ -129,9 +129,18 @@ impl RedisInput {
                 url.address
             );
         }
-        let has_expiry_times = connection
-            .call_binary_command(&[b"PEXPIRETIME", key_prefix.as_bytes()])
-            .is_ok();
+        ensure!(
+            info.get_text("master_link_status") != "down",
+            "{} is a replica without a link to its primary, so its keys may be missing or outdated: \
+             import from the primary, or promote it with REPLICAOF NO ONE",
+            url.address
+        );
+        // Any other error, such as the MOVED of a cluster, shows that the command exists.
+        let is_unknown = |refusal: &Refusal| refusal.message.starts_with("ERR unknown command");
+        let has_expiry_times = match connection.call_binary_command(&[b"PEXPIRETIME", b"key"]) {
+            Ok(_) => true,
+            Err(error) => !is_unknown(&error.downcast()?),
+        };
         let run_id = info.get_text("run_id").to_owned();
         Ok(Self {
             version: format!("{} {} {run_id}", url.address, url.database),

@@ -6,6 +6,8 @@ use anyhow::{Context, ensure};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 pub(super) struct Passwords {
     pub secret: Vec<u8>,
     pub next_secret: Option<Vec<u8>>,
@@ -32,7 +34,20 @@ pub(super) fn parse_passwords(files: &[WatchedFile]) -> anyhow::Result<Passwords
         Ok(bytes) if bytes.trim_ascii().is_empty() => None,
         _ => Some(parse_secret(&files[0])?),
     };
-    let secrets = Vec::from_iter([&secret[..]].into_iter().chain(next_secret.as_deref()));
+    // Between nodes the whole secret counts. A client may send the part that an editor shows.
+    let mut secrets = Vec::from_iter(
+        ([&secret[..]].into_iter().chain(next_secret.as_deref()))
+            .flat_map(|own| {
+                [
+                    own,
+                    own.strip_prefix(BYTE_ORDER_MARK)
+                        .unwrap_or(own)
+                        .trim_ascii(),
+                ]
+            })
+            .filter(|own| !own.is_empty()),
+    );
+    secrets.dedup();
     let parse_users = |file: &WatchedFile| {
         let text = str::from_utf8(file.get_bytes()?).context("expected UTF-8 text")?;
         // A rewrite in place or a full disk leaves this, and would make the nodes' secret an operator.

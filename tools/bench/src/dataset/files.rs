@@ -24,8 +24,10 @@ pub struct MatrixFile {
     pub row_count: u32,
     pub column_count: usize,
     data_offset: u64,
-    element_bytes: usize,
+    pub element_bytes: usize,
     is_big_endian: bool,
+    /// The file has one column after another.
+    is_fortran_order: bool,
 }
 
 impl MatrixFile {
@@ -112,6 +114,7 @@ impl MatrixFile {
             data_offset: BIN_HEADER_BYTES,
             element_bytes: 4,
             is_big_endian: false,
+            is_fortran_order: false,
         })
     }
 
@@ -122,10 +125,6 @@ impl MatrixFile {
         let &[row_count, column_count] = header.shape() else {
             bail!("shape is {:?}: expected (rows, dimension)", header.shape());
         };
-        ensure!(
-            header.order() == npyz::Order::C,
-            "fortran_order is True: save numpy.ascontiguousarray(array) instead"
-        );
         let (element_bytes, is_big_endian) = match header.dtype() {
             npyz::DType::Plain(element)
                 if element.type_char() == npyz::TypeChar::Float && element.size_field() <= 8 =>
@@ -145,6 +144,7 @@ impl MatrixFile {
             data_offset,
             element_bytes,
             is_big_endian,
+            is_fortran_order: header.order() == npyz::Order::Fortran,
         })
     }
 
@@ -166,10 +166,7 @@ impl MatrixFile {
         output: &mut Vec<Element>,
         convert: impl Fn(f64) -> Element,
     ) -> Result<()> {
-        let row_bytes = self.column_count * self.element_bytes;
-        let mut bytes = vec![0; row_count * row_bytes];
-        let offset = self.data_offset + u64::from(first_row) * row_bytes as u64;
-        self.file.read_exact_at(&mut bytes, offset)?;
+        let mut bytes = self.read_row_bytes(first_row, row_count)?;
         if self.is_big_endian {
             bytes
                 .chunks_mut(self.element_bytes)
@@ -199,6 +196,37 @@ impl MatrixFile {
             ),
         }
         Ok(())
+    }
+
+    /// Returns the elements of one row after another.
+    fn read_row_bytes(&self, first_row: u32, row_count: usize) -> Result<Vec<u8>> {
+        let (element_bytes, first_row) = (self.element_bytes, u64::from(first_row));
+        let row_bytes = self.column_count * element_bytes;
+        let mut bytes = vec![0; row_count * row_bytes];
+        let read_elements = |output: &mut [u8], first_index: u64| {
+            (self.file).read_exact_at(
+                output,
+                self.data_offset + first_index * element_bytes as u64,
+            )
+        };
+        if !self.is_fortran_order {
+            read_elements(&mut bytes, first_row * self.column_count as u64)?;
+            return Ok(bytes);
+        }
+        let mut column = vec![0; row_count * element_bytes];
+        for column_index in 0..self.column_count {
+            read_elements(
+                &mut column,
+                column_index as u64 * u64::from(self.row_count) + first_row,
+            )?;
+            for (row, element) in bytes
+                .chunks_mut(row_bytes)
+                .zip(column.chunks(element_bytes))
+            {
+                row[column_index * element_bytes..][..element_bytes].copy_from_slice(element);
+            }
+        }
+        Ok(bytes)
     }
 
     /// Reads all rows of an .ibin file.
@@ -320,6 +348,14 @@ mod tests {
     }
 
     #[test]
+    fn read_the_rows_of_a_matrix_in_fortran_order() -> Result<()> {
+        let columns = bytemuck::cast_slice(&[1f32, 3.0, 5.0, 2.0, 4.0, 6.0]);
+        let rows = read_all_rows(&create_npy("<f4", "True", "(3, 2)", columns))?;
+        assert_eq!(rows, [1.0, 2.0, 3.0, 4.0, 5.0, 6.0]);
+        Ok(())
+    }
+
+    #[test]
     fn name_the_cause_of_each_invalid_file() {
         let cases = [
             (vec![1, 0, 0], "at least 8 bytes"),
@@ -331,10 +367,6 @@ mod tests {
             (
                 create_npy("<i4", "False", "(1, 1)", &[0; 4]),
                 "dtype is '<i4'",
-            ),
-            (
-                create_npy("<f4", "True", "(1, 1)", &[0; 4]),
-                "fortran_order",
             ),
             (create_npy("<f4", "False", "(1,)", &[0; 4]), "shape is [1]"),
         ];

@@ -1,6 +1,6 @@
 //! The levels and the values of one primitive column, for a batch of rows.
 
-use crate::row::Value;
+use crate::row::{FloatSource, Value, format_decimal};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use half::f16;
@@ -25,6 +25,8 @@ enum Values {
 
 pub struct Leaf {
     column: ColumnDescPtr,
+    /// The decimals of a second that the integers have, if they are durations.
+    duration_scale: i32,
     /// Empty if the column's maximum level is 0.
     definition_levels: Vec<i16>,
     repetition_levels: Vec<i16>,
@@ -37,10 +39,12 @@ impl Leaf {
     pub fn read_rows(
         reader: &mut ColumnReader,
         column: ColumnDescPtr,
+        duration_scale: i32,
         row_count: usize,
     ) -> Result<Self> {
         let mut leaf = Self {
             column,
+            duration_scale,
             definition_levels: Vec::new(),
             repetition_levels: Vec::new(),
             values: Values::Boolean(Vec::new()),
@@ -119,7 +123,7 @@ impl Leaf {
 
     /// Takes a list that is not empty and whose elements are this leaf, if it has a floating-point
     /// type and no null.
-    pub fn take_floats(&mut self) -> Option<Vec<f64>> {
+    pub fn take_floats(&mut self) -> Option<Value> {
         let (max_repetition, max_definition) =
             (self.column.max_rep_level(), self.column.max_def_level());
         let later_levels = self.repetition_levels.get(self.level_index + 1..)?;
@@ -135,12 +139,13 @@ impl Leaf {
         }
         let range = self.value_index..self.value_index + count;
         let floats = match &self.values {
-            Values::Float(floats) => floats
-                .get(range)?
-                .iter()
-                .map(|&float| float.into())
-                .collect(),
-            Values::Double(floats) => floats.get(range)?.to_vec(),
+            Values::Float(floats) => {
+                let floats = floats.get(range)?.iter().map(|&float| float.into());
+                Value::Floats(floats.collect(), FloatSource::Float32)
+            }
+            Values::Double(floats) => {
+                Value::Floats(floats.get(range)?.to_vec(), FloatSource::Float64)
+            }
             _ => return None,
         };
         self.level_index += count;
@@ -157,15 +162,15 @@ impl Leaf {
             Values::Boolean(values) => values.get(index).copied().map(Value::Boolean),
             Values::Int32(values) => values
                 .get(index)
-                .map(|&number| convert_integer(number.into(), u32::BITS, column)),
-            Values::Int64(values) => values
-                .get(index)
-                .map(|&number| convert_integer(number.into(), u64::BITS, column)),
+                .map(|&number| convert_integer(number.into(), u32::BITS, column, 0)),
+            Values::Int64(values) => values.get(index).map(|&number| {
+                convert_integer(number.into(), u64::BITS, column, self.duration_scale)
+            }),
             Values::Int96(values) => values.get(index).map(|time| {
                 let nanoseconds = i128::from(time.to_seconds()) * 1_000_000_000
                     + (i128::from(time.data()[1]) << 32 | i128::from(time.data()[0]))
                         % 1_000_000_000;
-                format_decimal(nanoseconds, 9)
+                create_decimal(nanoseconds, 9)
             }),
             Values::Float(values) => values.get(index).copied().map(Value::from_float),
             Values::Double(values) => values.get(index).copied().map(Value::from_float),
@@ -179,7 +184,12 @@ impl Leaf {
 }
 
 /// A date or a time becomes seconds, which a NUMERIC field can filter.
-fn convert_integer(number: i128, bit_count: u32, column: &ColumnDescriptor) -> Value {
+fn convert_integer(
+    number: i128,
+    bit_count: u32,
+    column: &ColumnDescriptor,
+    duration_scale: i32,
+) -> Value {
     use ConvertedType::*;
     let time_unit = match column.logical_type_ref() {
         Some(LogicalType::Timestamp(timestamp)) => Some(&timestamp.unit),
@@ -188,18 +198,18 @@ fn convert_integer(number: i128, bit_count: u32, column: &ColumnDescriptor) -> V
     };
     match (column.converted_type(), time_unit) {
         (UINT_8 | UINT_16 | UINT_32 | UINT_64, _) => {
-            format_decimal(number & ((1 << bit_count) - 1), 0)
+            create_decimal(number & ((1 << bit_count) - 1), 0)
         }
-        (DECIMAL, _) => format_decimal(number, column.type_scale()),
-        (DATE, _) => format_decimal(number * SECONDS_PER_DAY, 0),
+        (DECIMAL, _) => create_decimal(number, column.type_scale()),
+        (DATE, _) => create_decimal(number * SECONDS_PER_DAY, 0),
         (TIME_MILLIS | TIMESTAMP_MILLIS, _) | (_, Some(TimeUnit::MILLIS)) => {
-            format_decimal(number, 3)
+            create_decimal(number, 3)
         }
         (TIME_MICROS | TIMESTAMP_MICROS, _) | (_, Some(TimeUnit::MICROS)) => {
-            format_decimal(number, 6)
+            create_decimal(number, 6)
         }
-        (_, Some(TimeUnit::NANOS)) => format_decimal(number, 9),
-        _ => format_decimal(number, 0),
+        (_, Some(TimeUnit::NANOS)) => create_decimal(number, 9),
+        _ => create_decimal(number, duration_scale),
     }
 }
 
@@ -216,7 +226,7 @@ fn convert_binary(bytes: &[u8], column: &ColumnDescriptor) -> Result<Value> {
             let append_byte =
                 |number: i128, &byte| number.checked_mul(256)?.checked_add(i128::from(byte));
             let number = bytes.iter().try_fold(sign, append_byte);
-            format_decimal(
+            create_decimal(
                 number.context("the decimal exceeds 128 bits")?,
                 column.type_scale(),
             )
@@ -233,15 +243,6 @@ fn convert_binary(bytes: &[u8], column: &ColumnDescriptor) -> Result<Value> {
     })
 }
 
-/// Returns `number` divided by 10^`scale`, without trailing zeros.
-fn format_decimal(number: i128, scale: i32) -> Value {
-    let scale = scale.max(0) as usize;
-    let digits = format!("{:0width$}", number.unsigned_abs(), width = scale + 1);
-    let (whole, fraction) = digits.split_at(digits.len() - scale);
-    let (sign, fraction) = (
-        if number < 0 { "-" } else { "" },
-        fraction.trim_end_matches('0'),
-    );
-    let point = if fraction.is_empty() { "" } else { "." };
-    Value::Number(format!("{sign}{whole}{point}{fraction}"))
+fn create_decimal(number: i128, scale: i32) -> Value {
+    Value::Number(format_decimal(number, scale))
 }

@@ -112,7 +112,7 @@ impl Node {
                 if matches!(element.shape, Shape::Primitive)
                     && let Some(floats) = leaves[self.leaf_indexes.start].take_floats()
                 {
-                    return Ok(Value::Floats(floats));
+                    return Ok(floats);
                 }
                 Value::List(self.assemble_elements(element, leaves)?)
             }
