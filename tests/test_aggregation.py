@@ -1,5 +1,6 @@
 """Facets and cursors, against a model in Python, on every kind of node."""
 
+import itertools
 import math
 import shlex
 import statistics
@@ -211,6 +212,12 @@ def test_evaluate_operators_and_functions(nodes):
         ("timefmt(month(1517417144))", "2018-01-01T00:00:00Z"),
         ("timefmt(hour(parsetime('2018-01-31 16:45', '%F %H:%M')), '%d %T')", "31 16:00:00"),
         ("format('%s %s %s', year(0), dayofweek(0), dayofyear(86400))", "1970 4 1"),
+        ("parsetime('2024-02-29T01:00:00+0200', '%FT%T%z')", "1709161200"),
+        ("parsetime('1709161200', '%s')", "1709161200"),
+        ("parsetime('2024-02-29 Europe/Rome', '%F %Q')", None),
+        ("format('%s %s', lower('MÜLLER İZMİR'), upper('été'))", "müller izmir ÉTÉ"),
+        ("format('%s|%s', substr('Öl', 0, 1), substr('Öl', 1, 9))", "Ö|l"),
+        ("split('東京、大阪。', '、', '。')", ["東京", "大阪"]),
     ]:
         rows = aggregate(nodes[:1], "*", "LIMIT 0 1", "APPLY", expression, "AS", "x")
         assert rows == [{"x": expected}], expression
@@ -245,6 +252,71 @@ def test_charge_the_values_of_one_row_as_they_are_created(cluster):
     ]:
         with pytest.raises(ResponseError, match="max-client-memory"):
             primary.execute("FT.AGGREGATE", "i", "*", *steps.split(), "FILTER", "0")
+
+
+def test_round_negative_sums_once(primary):
+    primary.execute("FT.CREATE", "i", "SCHEMA", "n", "NUMERIC")
+    execute_commands(primary, (("HSET", n, "n", n) for n in (-10, 5)))
+    steps = "GROUPBY 0 REDUCE SUM 1 @n AS sum APPLY floor(@sum) AS floor"
+    assert aggregate([primary], "*", steps) == [{"sum": "-5", "floor": "-5"}]
+
+
+def test_count_only_the_rows_that_pass_a_filter_after_a_sort(nodes):
+    steps = "GROUPBY 1 @category SORTBY 1 @category FILTER @category=='Category 01'"
+    total, *rows = nodes[0].execute("FT.AGGREGATE", "i", "*", *steps.split(" ", 7))
+    assert total == len(rows) == 1
+
+
+def test_return_the_key_although_a_field_has_its_name(primary):
+    schema = "title TEXT v VECTOR FLAT 6 TYPE FLOAT32 DIM 1 DISTANCE_METRIC L2"
+    primary.execute("FT.CREATE", "i", "SCHEMA", *schema.split())
+    primary.execute("FT.CREATE", "indexed", "SCHEMA", "__key", "TAG", *schema.split())
+    primary.execute("HSET", "own", "title", "shoe", "v", "0000", "__key", "other")
+    for index, command in itertools.product(
+        ["i", "indexed"],
+        [
+            "FT.HYBRID {} SEARCH shoe VSIM @v $q PARAMS 2 q 0000",
+            "FT.AGGREGATE {} shoe LOAD 1 @__key",
+            "FT.AGGREGATE {} shoe LOAD * APPLY @__key AS id",
+            "FT.AGGREGATE {} shoe GROUPBY 1 @__key",
+            "FT.SEARCH {} shoe RETURN 1 __key",
+        ],
+    ):
+        reply = str(primary.execute(*command.format(index).split()))
+        assert "b'__key', b'own'" in reply, command
+        assert "other" not in reply, command
+    assert "other" not in str(primary.execute("FT.AGGREGATE", "i", "shoe", "LOAD", "*"))
+
+
+def test_charge_only_the_values_that_a_command_keeps(cluster):
+    primary = cluster.start_primary(max_client_memory="32mb")
+    schema = "n NUMERIC tags TAG v VECTOR FLAT 6 TYPE FLOAT32 DIM 1 DISTANCE_METRIC L2"
+    primary.execute("FT.CREATE", "i", "SCHEMA", *schema.split())
+    random, tags = np.random.default_rng(3), [f"{number:02}" * 10 for number in range(50)]
+    commands = (
+        ("HSET", n, "n", n, "v", "0000", "tags", ",".join(random.choice(tags, 200 if n % 2 else 1)))
+        for n in range(20_000)
+    )
+    execute_commands(primary, commands)
+    assert decode_value(primary.execute("FT.TAGVALS", "i", "tags")) == tags
+    steps = "GROUPBY 0 REDUCE FIRST_VALUE 4 @tags BY @n DESC AS last"
+    assert aggregate([primary], "*", steps) == [
+        {"last": primary.execute("HGET", 19_999, "tags").decode()}
+    ]
+
+
+def test_charge_the_numbers_of_a_quantile_before_they_are_stored(cluster):
+    primary = cluster.start_primary(max_client_memory="32mb")
+    primary.execute("FT.CREATE", "i", "SCHEMA", "sizes", "TAG")
+    sizes = ",".join(map(str, range(10, 90)))
+    execute_commands(primary, (("HSET", n, "sizes", sizes) for n in range(20_000)))
+    steps = "APPLY split(@sizes) AS size GROUPBY 0 REDUCE QUANTILE 2 @size 0.5 AS median"
+    assert aggregate([primary], "*", steps) == [{"median": "49"}]
+    peak_bytes = primary.read_memory_bytes("VmHWM")
+    steps += "".join(f" REDUCE STDDEV 1 @size AS d{number}" for number in range(50))
+    with pytest.raises(ResponseError, match="max-client-memory"):
+        aggregate([primary], "*", steps)
+    assert primary.read_memory_bytes("VmHWM") < peak_bytes + (200 << 20)
 
 
 def test_keep_the_order_by_distance_among_the_ties_of_a_sort(nodes):

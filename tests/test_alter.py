@@ -150,6 +150,15 @@ def test_index_the_writes_of_the_same_transaction(primary):
     assert search_keys(primary, "red") == [b"p:3"]
 
 
+def test_index_an_added_field_each_time_that_a_reset_script_runs(primary):
+    script = [["FLUSHALL"], CREATE.split(), *(build_write(key, 0) for key in range(20))]
+    script.append(["FT.ALTER", "i", "SCHEMA", "ADD", "n", "NUMERIC"])
+    for _ in range(3):
+        execute_commands(primary, [["MULTI"], *script, ["EXEC"]])
+        wait_for_indexing(primary)
+        assert len(search_keys(primary, "@n:[0 0]", "LIMIT", 0, 99)) == 20
+
+
 def test_give_no_partial_answer_during_a_sync_and_a_failover(cluster):
     """Each transaction swaps two documents' values, so every answer is known in advance."""
     count, proxies = 30_000, cluster.start_proxied_voters()

@@ -92,6 +92,11 @@ def test_match_only_the_written_word_in_a_field_without_stems(primary):
         ("German", "Die Häuser", "Haus"),
         ("french", "Les chevaux", "cheval"),
         ("russian", "Красные кроссовки", "кроссовками"),
+        ("russian", "чёрная", "чёрный"),
+        ("romanian", "folosește", "folosit"),
+        ("turkish", "kılıfları", "kılıf"),  # noqa: RUF001
+        ("turkish", "ÇANTAYI", "çantaların"),  # noqa: RUF001
+        ("turkish", "gömlekleri", "gömleği"),
     ],
 )
 def test_stem_in_the_language_of_the_index(primary, language, title, query):
@@ -114,3 +119,55 @@ def test_refuse_input_past_the_limits(primary):
     ]:
         with pytest.raises(ResponseError, match=message):
             primary.execute(*command)
+
+
+@pytest.mark.parametrize("query", ["the", '"!!!"', "-the", "the | a"])
+def test_match_nothing_for_a_query_without_a_word_whatever_restricts_it(primary, query):
+    schema = "title TEXT n NUMERIC at GEO v VECTOR FLAT 6 TYPE FLOAT32 DIM 1 DISTANCE_METRIC L2"
+    primary.execute("FT.CREATE", "i", "SCHEMA", *schema.split())
+    primary.execute("HSET", "d", "title", "the shoe", "n", 1, "at", "2,48", "v", "0000")
+    for text, expected_keys in [(query, []), ("shoe", ["d"])]:
+        for option in ["FILTER n 0 9", "GEOFILTER at 2 48 1 km", "INKEYS 1 d"]:
+            assert search_keys(primary, text, *option.split()) == expected_keys
+        command = [
+            "FT.HYBRID",
+            "i",
+            "SEARCH",
+            "absent",
+            "VSIM",
+            "@v",
+            "$q",
+            "RANGE",
+            2,
+            "RADIUS",
+            1,
+        ]
+        reply = primary.execute(*command, "FILTER", text, "PARAMS", 2, "q", "0000")
+        assert reply[1] == len(expected_keys)
+
+
+def test_keep_the_space_beside_the_star_of_a_tag(primary):
+    primary.execute("FT.CREATE", "i", "SCHEMA", "name", "TAG")
+    for name in ["new york", "newark", "go pro", "gopro", "usb c cable", "cap"]:
+        primary.execute("HSET", name, "name", name)
+    for part, expected_key in [
+        (r"\ new\ *", "new york"),
+        (r"*\ pro\ ", "go pro"),
+        (r"*\ c\ *", "usb c cable"),
+    ]:
+        assert search_keys(primary, f"@name:{{{part}}}") == [expected_key]
+
+
+@pytest.mark.parametrize("mark", "\u2013\u2022\u2026\u00ab\uff0c`")
+def test_ignore_an_alternative_that_is_only_punctuation(primary, mark):
+    create_index(primary)
+    for query in [f"@title:(road | {mark} | who)", f"{mark} | road | who | {mark}"]:
+        assert search_keys(primary, query) == ["band", "shoes"]
+
+
+def test_keep_the_order_of_characters_beside_a_star(primary):
+    primary.execute("FT.CREATE", "i", "SCHEMA", "title", "TEXT")
+    for title in ["上海市 iphone", "海上 iphone", "上衣 海军"]:
+        primary.execute("HSET", title, "title", title)
+    for query in ["上海*", "*上海", "*上海*", "上海市ip*"]:
+        assert search_keys(primary, query) == ["上海市 iphone"], query

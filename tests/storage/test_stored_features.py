@@ -70,3 +70,20 @@ def test_open_the_features_of_version_4(
     replica = cluster.start_replica(primary, shards=3)
     wait_for_convergence([primary, replica])
     check_content(replica, expected["replies"])
+
+
+def test_create_indexes_with_the_former_stems_until_the_upgrade_is_final(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    shutil.unpack_archive(ARCHIVE_PATH, tmp_path)
+    primary = cluster.wait_for_primary([cluster.create_node(data_dir=tmp_path / "data").start()])
+    schema = ("PREFIX", 1, "word:", "LANGUAGE", "russian", "SCHEMA", "text", "TEXT")
+    primary.execute("FT.CREATE", "former", *schema)
+    assert primary.execute("UPGRADE", "FINALIZE") == 5
+    primary.execute("FT.CREATE", "current", *schema)
+    primary.execute("HSET", "word:1", "text", "чёрная")
+    cluster.wait_for_primary([primary.restart()])
+    for name, analyzer_version, match_count in [("former", 2, 0), ("current", 3, 1)]:
+        info = primary.execute("FT.INFO", name)
+        assert info[info.index(b"analyzer_version") + 1] == analyzer_version
+        assert primary.execute("FT.SEARCH", name, "чёрный", "NOCONTENT")[0] == match_count

@@ -13,7 +13,7 @@ use crate::segment::convert_expiry;
 use crate::term::Term;
 use crate::term_set::TermSet;
 use crate::text_terms::{is_conjunction, is_punctuation_term};
-use crate::tokenizer::normalize_tag;
+use crate::tokenizer::{normalize_tag, normalize_tag_part};
 use crate::word_order::MAX_WORD_COUNT;
 use bytes::Bytes;
 use std::borrow::Cow;
@@ -69,8 +69,7 @@ impl CompiledFilter {
             scored_terms: is_scored.then(Box::default),
             ranges: Vec::new(),
         };
-        let root =
-            (compiler.compile_predicate(filter, false)?).unwrap_or(Predicate::Or(Vec::new()));
+        let root = compiler.compile_query(filter)?;
         Ok(Self {
             implies_membership: root.implies_membership(),
             root,
@@ -241,6 +240,11 @@ pub(crate) struct Compiler<'a> {
 }
 
 impl Compiler<'_> {
+    /// A query without a condition matches nothing.
+    fn compile_query(&mut self, query: &Filter) -> Result<Predicate, CommandError> {
+        Ok((self.compile_predicate(query, false)?).unwrap_or(Predicate::Or(Vec::new())))
+    }
+
     /// Returns `None` if `filter` has only stop words, and so is no condition.
     fn compile_predicate(
         &mut self,
@@ -319,7 +323,7 @@ impl Compiler<'_> {
                 affix,
             } => {
                 let (field_index, is_case_sensitive) = self.find_tag_field(attribute)?;
-                let part = normalize_tag(part, is_case_sensitive);
+                let part = normalize_tag_part(part, *affix, is_case_sensitive);
                 let pattern = Pattern::Partial(*affix, part[..].into());
                 let terms = self.expansions.list_terms(field_index, pattern).collect();
                 Predicate::Terms { field_index, terms }
@@ -360,6 +364,7 @@ impl Compiler<'_> {
                     border,
                 ])
             }
+            Filter::Query(query) => self.compile_query(query)?,
             Filter::Keys(keys) => {
                 let mut keys = keys.clone();
                 keys.sort_unstable();

@@ -11,11 +11,12 @@ use crate::term::Term;
 use crate::term_set::TermSet;
 use crate::tokenizer::visit_words;
 use smallvec::SmallVec;
+use vecgraft_model::cancellation::is_cancelled;
 use vecgraft_model::{FieldKind, IndexDefinition};
 
 impl CompiledFilter {
     /// `document` must be a member of the index that `definition` defines. `is_in_range` decides the
-    /// `VECTOR_RANGE` term with the given `range_index`.
+    /// `VECTOR_RANGE` term with the given `range_index`. The result of a cancelled read is unspecified.
     pub fn matches_fields(
         &self,
         definition: &IndexDefinition,
@@ -49,6 +50,8 @@ pub(crate) fn matches_predicate(
         Predicate::And(operands) => operands.iter().all(matches),
         Predicate::Or(operands) => operands.iter().any(matches),
         Predicate::Not(operand) => !matches(operand),
+        // Each of these splits a whole value, and a query can have thousands.
+        Predicate::Terms { .. } | Predicate::Phrase { .. } if is_cancelled() => false,
         Predicate::Terms { field_index, terms } => get_value(*field_index).is_some_and(|value| {
             contains_any_term(&definition.fields[*field_index].kind, value, terms)
         }),
@@ -77,20 +80,49 @@ pub(crate) fn matches_predicate(
     }
 }
 
-/// Returns whether the TEXT `value` has the words of `phrase` consecutively.
+/// Returns whether the TEXT `value` has the words of `phrase` consecutively, in time linear in `value`
+/// (Knuth, Morris and Pratt).
 pub(crate) fn contains_phrase(value: &[u8], phrase: &[Term]) -> bool {
-    // The lengths of the leading parts of `phrase` that end at the current word.
-    let (mut lengths, mut has_phrase) = (SmallVec::<[usize; 8]>::new(), false);
+    // Entry `n` is the length of the longest proper prefix of `phrase[..=n]` that is also its suffix.
+    // The list grows with the longest match so far.
+    let mut borders = SmallVec::<[usize; 8]>::from_slice(&[0]);
+    let extend_match = |borders: &[usize], mut length: usize, word: &[u8]| loop {
+        match length {
+            _ if *phrase[length].bytes == *word => return length + 1,
+            0 => return 0,
+            _ => length = borders[length - 1],
+        }
+    };
+    let mut length = 0;
     visit_words(value, |word| {
-        lengths.retain(|length| {
-            *length += 1;
-            let is_next_word = *phrase[*length - 1].bytes == *word;
-            has_phrase |= is_next_word && *length == phrase.len();
-            is_next_word && *length < phrase.len()
-        });
-        if *phrase[0].bytes == *word {
-            lengths.push(1);
+        if length < phrase.len() {
+            length = extend_match(&borders, length, word);
+            if length > borders.len() {
+                let last_word = &phrase[length - 1].bytes;
+                borders.push(extend_match(&borders, borders[length - 2], last_word));
+            }
         }
     });
-    has_phrase
+    length == phrase.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn find_each_phrase_of_two_distinct_words() {
+        let list_words = |bits: u32| {
+            Vec::from_iter((0..bits.ilog2()).map(|index| ["a", "b"][(bits >> index & 1) as usize]))
+        };
+        for (words, phrase) in (1..1024).flat_map(|own| (2..128).map(move |bits| (own, bits))) {
+            let (words, phrase) = (list_words(words), list_words(phrase));
+            let terms = Vec::from_iter(phrase.iter().map(|word| Term::new(word.as_bytes())));
+            assert_eq!(
+                contains_phrase(words.join(" ").as_bytes(), &terms),
+                words.windows(phrase.len()).any(|window| window == phrase),
+                "{phrase:?} in {words:?}"
+            );
+        }
+    }
 }

@@ -4,11 +4,11 @@
 //! expansion has exactly the matching terms of the earlier state. So a query compiles to the same
 //! predicate on every node, and that predicate is right for old documents too.
 
-use crate::analyzer::{find_distinct_stem, find_stem_language};
 use crate::counts::ChangedRows;
 use crate::reader::{IndexReader, open_segment};
 use crate::segment::{DocumentFields, visit_terms};
 use crate::segment_rows::get_segment_rows;
+use crate::stemmer::Stemmer;
 use crate::term::{Term, TermBytes, count_heap_bytes, hash_term};
 use crate::term_table::TermEntry;
 use hashbrown::{HashMap, HashSet};
@@ -30,10 +30,10 @@ pub(crate) enum Pattern {
 }
 
 impl Pattern {
-    fn matches_term(&self, language: Option<Language>, term: &[u8]) -> bool {
+    fn matches_term(&self, stemmer: Option<Stemmer>, term: &[u8]) -> bool {
         match self {
-            Self::Inflections(stem) => language
-                .and_then(|language| find_distinct_stem(language, term))
+            Self::Inflections(stem) => stemmer
+                .and_then(|stemmer| stemmer.find_distinct_stem(term))
                 .is_some_and(|own| *own == **stem),
             Self::Partial(Affix::Prefix, part) => term.starts_with(part),
             Self::Partial(Affix::Suffix, part) => term.ends_with(part),
@@ -124,7 +124,7 @@ impl Expansions {
         // This call does most of the work of the later ones, without a lock.
         changes.list_changed_rows();
         for (&field_index, patterns) in &mut self.fields {
-            let language = find_stem_language(&definition.options, &definition.fields[field_index]);
+            let stemmer = Stemmer::from_field(&definition.options, &definition.fields[field_index]);
             for (pattern, expansion) in patterns {
                 // A removal moves the last term to a lower number, so a descending scan misses none.
                 let mut end_number = usize::MAX;
@@ -135,9 +135,9 @@ impl Expansions {
                     let mut add_entry = |TermEntry { term, postings }: &TermEntry| {
                         let is_scanned = matches!(pattern, Pattern::Partial(..));
                         // A stemmer costs more than a lookup, and a comparison less.
-                        if is_scanned && !pattern.matches_term(language, term)
+                        if is_scanned && !pattern.matches_term(stemmer, term)
                             || expansion.terms.contains(term)
-                            || !is_scanned && !pattern.matches_term(language, term)
+                            || !is_scanned && !pattern.matches_term(stemmer, term)
                         {
                             return;
                         }
@@ -176,11 +176,11 @@ impl Expansions {
     ) {
         for (&field_index, patterns) in &mut self.fields {
             let field = &definition.fields[field_index];
-            let language = find_stem_language(&definition.options, field);
+            let stemmer = Stemmer::from_field(&definition.options, field);
             // An English stem keeps the first letter, which spares the stemmer most words.
             let (mut may_begin_inflection, mut partials) = ([false; 256], Vec::new());
             for pattern in patterns.keys() {
-                match (pattern, language) {
+                match (pattern, stemmer.map(|own| own.language)) {
                     (Pattern::Inflections(stem), Some(Language::English)) => {
                         (stem.iter().take(1).chain(b"'"))
                             .for_each(|&byte| may_begin_inflection[usize::from(byte)] = true);
@@ -190,10 +190,10 @@ impl Expansions {
                 }
             }
             let mut add_term = |term: &[u8]| {
-                let stem = (language.filter(|_| may_begin_inflection[usize::from(term[0])]))
-                    .and_then(|language| find_distinct_stem(language, term))
+                let stem = (stemmer.filter(|_| may_begin_inflection[usize::from(term[0])]))
+                    .and_then(|stemmer| stemmer.find_distinct_stem(term))
                     .map(|stem| Pattern::Inflections(stem[..].into()));
-                let partials = (partials.iter()).filter(|own| own.matches_term(language, term));
+                let partials = (partials.iter()).filter(|own| own.matches_term(stemmer, term));
                 for pattern in partials.chain(&stem) {
                     if let Some(expansion) = patterns.get_mut(pattern) {
                         expansion.insert_term(term, &mut self.totals);

@@ -38,6 +38,7 @@ mod segment_rows;
 mod simplify;
 mod sketch;
 mod sort_bounds;
+mod stemmer;
 mod term;
 mod term_batch;
 mod term_index;

@@ -1,6 +1,5 @@
 //! Maps the tags or words of one field in one segment to the documents that have them.
 
-use crate::analyzer::find_stem_language;
 use crate::column::Column;
 use crate::fingerprint::{NO_TERM, add_term, compute_fingerprint};
 use crate::frequencies::{Lengths, Repeats, list_remaining_rows};
@@ -8,6 +7,7 @@ use crate::posting_table::{Insertion, PostingTable, Removal};
 use crate::postings::Postings;
 use crate::segment_rows::SEGMENT_ROW_COUNT;
 use crate::sort_bounds::ValueBounds;
+use crate::stemmer::Stemmer;
 use crate::term::{Term, TermBytes, hash_term};
 use crate::term_batch::{TermBatch, move_repeats};
 use crate::term_table::TermEntry;
@@ -57,7 +57,7 @@ pub(crate) struct TermIndex {
 impl TermIndex {
     pub fn new(options: &IndexOptions, field: &FieldDefinition) -> Self {
         Self {
-            vocabulary: Vocabulary::new(find_stem_language(options, field)),
+            vocabulary: Vocabulary::new(Stemmer::from_field(options, field)),
             is_text: field.kind == FieldKind::Text,
             ..Self::default()
         }

@@ -1,10 +1,11 @@
 //! Compiles the words, phrases and affixes of a query.
 
-use crate::analyzer::{StopWords, compute_stem, find_stem_language};
+use crate::analyzer::StopWords;
 use crate::compiler::Compiler;
 use crate::expansion::Pattern;
 use crate::predicate::Predicate;
 use crate::scoring::Source;
+use crate::stemmer::Stemmer;
 use crate::term::Term;
 use crate::tokenizer::split_words;
 use crate::word_order::MAX_WORD_COUNT;
@@ -62,7 +63,16 @@ impl Compiler<'_> {
                     };
                     self.compile_word(&field_indexes, &[form])
                 };
-                Predicate::intersect_operands(words.iter().enumerate().map(compile_word))
+                let mut operands = Vec::from_iter(words.iter().enumerate().map(compile_word));
+                // The whole words are consecutive. A Chinese character is one even beside the `*`.
+                let is_partial = |word: &Term| split_words(&word.bytes.repeat(2)).count() == 1;
+                let start = usize::from(affix != Affix::Prefix && is_partial(&words[0]));
+                let end = words.len()
+                    - usize::from(affix != Affix::Suffix && is_partial(&words[words.len() - 1]));
+                if end > start + 1 {
+                    operands.push(compile_phrase_in_fields(&field_indexes, &words[start..end]));
+                }
+                Predicate::intersect_operands(operands)
             }
             _ => {
                 let is_scored = self.scored_terms.is_some();
@@ -71,9 +81,7 @@ impl Compiler<'_> {
                         self.add_form(&field_indexes, &WordForm::Written(word.clone()), |_, _| {});
                     }
                 }
-                Predicate::unite_operands(
-                    (field_indexes.iter()).map(|&field_index| compile_phrase(field_index, &words)),
-                )
+                compile_phrase_in_fields(&field_indexes, &words)
             }
         }))
     }
@@ -98,10 +106,11 @@ impl Compiler<'_> {
 
     fn list_word_forms(&self, word: &Term, options: WordOptions) -> SmallVec<[WordForm; 3]> {
         let mut forms = SmallVec::from_iter([WordForm::Written(word.clone())]);
-        if let Some(language) = self.definition.options.analyzer.get_language()
+        if let Some(mut stemmer) = Stemmer::from_analyzer(self.definition.options.analyzer)
             && !options.skips_stemming
         {
-            let stem = compute_stem(options.language.unwrap_or(language), &word.bytes);
+            stemmer.language = options.language.unwrap_or(stemmer.language);
+            let stem = stemmer.compute_stem(&word.bytes);
             forms.push(WordForm::Expanded(Pattern::Inflections(stem[..].into())));
             forms.extend((*stem != *word.bytes).then(|| WordForm::Stem(Term::new(&stem))));
         }
@@ -112,7 +121,7 @@ impl Compiler<'_> {
         let field = &self.definition.fields[field_index];
         match form {
             WordForm::Stem(_) | WordForm::Expanded(Pattern::Inflections(_))
-                if find_stem_language(&self.definition.options, field).is_none() =>
+                if Stemmer::from_field(&self.definition.options, field).is_none() =>
             {
                 SmallVec::new()
             }
@@ -192,6 +201,10 @@ pub(crate) fn is_punctuation_term(filter: &Filter) -> bool {
         Filter::Weighted(operand, _) => is_punctuation_term(operand),
         _ => false,
     }
+}
+
+fn compile_phrase_in_fields(field_indexes: &[usize], words: &[Term]) -> Predicate {
+    Predicate::unite_operands((field_indexes.iter()).map(|&own| compile_phrase(own, words)))
 }
 
 fn compile_phrase(field_index: usize, words: &[Term]) -> Predicate {

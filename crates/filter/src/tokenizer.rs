@@ -6,7 +6,9 @@ use std::borrow::Cow;
 use unicode_normalization::UnicodeNormalization;
 use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 use unicode_segmentation::UnicodeSegmentation;
-use vecgraft_model::{is_escapable, is_space_character, is_unicode_separator, remove_escapes};
+use vecgraft_model::{
+    Affix, is_escapable, is_space_character, is_unicode_separator, remove_escapes,
+};
 
 /// The classes of a TEXT value's bytes, as bits that a run of bytes accumulates.
 const SEPARATOR: u8 = 0;
@@ -49,12 +51,34 @@ pub(crate) fn split_tags(
 }
 
 pub(crate) fn normalize_tag(tag: &[u8], is_case_sensitive: bool) -> Cow<'_, [u8]> {
-    let mut tag = tag.trim_ascii();
-    if !tag.is_ascii()
-        && let Ok(text) = str::from_utf8(tag)
-    {
-        tag = text.trim_matches(is_space_character).as_bytes();
+    fold_tag(trim_tag(tag), is_case_sensitive)
+}
+
+/// A space beside the `*` is inside the tags that match, so only an end without one is trimmed.
+pub(crate) fn normalize_tag_part(
+    part: &[u8],
+    affix: Affix,
+    is_case_sensitive: bool,
+) -> Cow<'_, [u8]> {
+    let trimmed = trim_tag(part);
+    let start = (trimmed.first().and_then(|first| part.element_offset(first))).unwrap_or(0);
+    let part = match affix {
+        Affix::Prefix => &part[start..],
+        Affix::Suffix if !trimmed.is_empty() => &part[..start + trimmed.len()],
+        _ => part,
+    };
+    fold_tag(part, is_case_sensitive)
+}
+
+fn trim_tag(tag: &[u8]) -> &[u8] {
+    let tag = tag.trim_ascii();
+    match (!tag.is_ascii()).then(|| str::from_utf8(tag)) {
+        Some(Ok(text)) => text.trim_matches(is_space_character).as_bytes(),
+        _ => tag,
     }
+}
+
+fn fold_tag(tag: &[u8], is_case_sensitive: bool) -> Cow<'_, [u8]> {
     if is_case_sensitive {
         Cow::Borrowed(tag)
     } else {

@@ -1,9 +1,8 @@
 //! Finds the terms of one `TermTable` by their first bytes or by their stem.
 
-use crate::analyzer::find_distinct_stem;
+use crate::stemmer::Stemmer;
 use crate::term::hash_term;
 use hashbrown::HashTable;
-use vecgraft_model::Language;
 
 const HEAD_BYTES: usize = size_of::<u32>();
 /// A full list of heads grows by its length divided by this.
@@ -40,21 +39,21 @@ pub(crate) struct Vocabulary {
     /// The first bytes of each term, by its number.
     heads: Vec<u32>,
     /// `None` if the field is not stemmed.
-    language: Option<Language>,
+    stemmer: Option<Stemmer>,
     inflections: HashTable<Inflection>,
 }
 
 impl Vocabulary {
-    pub fn new(language: Option<Language>) -> Self {
+    pub fn new(stemmer: Option<Stemmer>) -> Self {
         Self {
-            language,
+            stemmer,
             ..Self::default()
         }
     }
 
     fn find_inflection(&self, term: &[u8], hash: u64) -> Option<Inflection> {
         Some(Inflection {
-            stem_hash: hash_term(&find_distinct_stem(self.language?, term)?) as u32,
+            stem_hash: hash_term(&self.stemmer?.find_distinct_stem(term)?) as u32,
             word_hash: hash as u32,
         })
     }

@@ -100,6 +100,8 @@ pub enum Filter {
     },
     /// `INKEYS`. Only one operand of the outermost `And` can be it.
     Keys(Vec<Bytes>),
+    /// A whole query beside the conditions that restrict it. It matches what it would match alone.
+    Query(Box<Filter>),
 }
 
 impl Filter {
@@ -109,9 +111,10 @@ impl Filter {
     pub fn get_operands(&self) -> &[Self] {
         match self {
             Self::And(operands) | Self::Or(operands) => operands,
-            Self::Not(operand) | Self::Optional(operand) | Self::Weighted(operand, _) => {
-                std::slice::from_ref(operand)
-            }
+            Self::Not(operand)
+            | Self::Optional(operand)
+            | Self::Weighted(operand, _)
+            | Self::Query(operand) => std::slice::from_ref(operand),
             _ => &[],
         }
     }
@@ -146,7 +149,7 @@ impl Filter {
     pub fn count_terms(&self) -> usize {
         let operand_count = self.get_operands().iter().map(Self::count_terms).sum();
         match self {
-            Self::And(_) | Self::Or(_) => operand_count,
+            Self::And(_) | Self::Or(_) | Self::Query(_) => operand_count,
             Self::Tag { tags, .. } => 1 + tags.len(),
             Self::Keys(keys) => 1 + keys.len(),
             Self::Geo { .. } => Self::GEO_TERM_COUNT,

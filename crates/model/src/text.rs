@@ -1,5 +1,6 @@
 //! How the words of TEXT values and queries are compared.
 
+use crate::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 pub const MAX_STOP_WORD_COUNT: usize = 1024;
@@ -65,14 +66,27 @@ pub enum Analyzer {
     /// No stemming, no stop words, and no order by score unless a search names scores.
     #[default]
     Version1,
+    /// The stems of the earlier Snowball rules in rust-stemmers 1.3.
     Version2(Language),
+    /// The stems of Snowball 3.2. It needs cluster version 5.
+    Version3(Language),
 }
 
 impl Analyzer {
     pub fn get_language(self) -> Option<Language> {
         match self {
             Self::Version1 => None,
-            Self::Version2(language) => Some(language),
+            Self::Version2(language) | Self::Version3(language) => Some(language),
+        }
+    }
+
+    /// Returns the latest analyzer up to this one that all nodes of `cluster_version` have.
+    pub fn limit_to_version(self, cluster_version: ClusterVersion) -> Self {
+        match self {
+            Self::Version3(language) if cluster_version < ClusterVersion::V5 => {
+                Self::Version2(language)
+            }
+            _ => self,
         }
     }
 }

@@ -40,6 +40,7 @@ impl BatchPlan<'_> {
             *catalog = Catalog {
                 version: catalog.version + 1,
                 swept_version: catalog.version + 1,
+                schema_version: catalog.schema_version,
                 next_table_id: catalog.next_table_id,
                 graph_epoch: catalog.graph_epoch,
                 cluster_version: catalog.cluster_version,
@@ -86,9 +87,12 @@ impl BatchPlan<'_> {
             Some(id)
         };
         let table_ids = definition.fields.iter().map(create_table).collect();
+        let mut definition = definition.clone();
+        let analyzer = &mut definition.options.analyzer;
+        *analyzer = analyzer.limit_to_version(catalog.cluster_version);
         catalog.indexes.push(IndexEntry {
             id: IndexId(catalog.version),
-            definition: Arc::new(definition.clone()),
+            definition: Arc::new(definition),
             table_ids,
         });
         Ok(Reply::OK)
@@ -221,7 +225,7 @@ fn check_definition(
     check_limit("prefix count", definition.prefixes.len(), MAX_PREFIX_COUNT)?;
     let new_table_count = new_fields.iter().filter(|field| is_vector(field)).count();
     if new_table_count > 0 {
-        let table_count = catalog.tables.len() + new_table_count;
+        let table_count = catalog.tables.len() - catalog.payload_table_ids.len() + new_table_count;
         check_limit(
             "VECTOR field count of all indexes",
             table_count,

@@ -35,13 +35,13 @@ pub struct Sweep {
     backfills: VecDeque<Backfill>,
     /// Whether a backfill precedes the other passes in the next step.
     is_backfill_first: bool,
-    /// That of the catalog when `backfills` began.
-    schema_version: vecgraft_model::SchemaVersion,
 }
 
 #[derive(Clone, Default)]
 struct Backfill {
     index_ids: Vec<IndexId>,
+    /// That of the catalog at the first step. A field that was added later needs another pass.
+    schema_version: vecgraft_model::SchemaVersion,
     /// The documents of dropped tables come first, in the order of their slots. A vector that moves to
     /// a new table then frees whole blocks of the old one, so an index can be recreated in place.
     next_table_slot: (u32, u32),
@@ -139,11 +139,6 @@ impl Sweep {
 
     /// Forgets the indexes that need no backfill any more, and adds the new ones.
     fn update_backfills(&mut self, catalog: &Catalog) {
-        if std::mem::replace(&mut self.schema_version, catalog.schema_version)
-            != catalog.schema_version
-        {
-            self.backfills.clear();
-        }
         let indexes = catalog
             .indexes
             .iter()
@@ -323,6 +318,9 @@ impl<'a> BatchPlan<'a> {
         let Some(mut backfill) = next_index.and_then(|index| sweep.backfills.remove(index)) else {
             return;
         };
+        if !backfill.is_started() {
+            backfill.schema_version = catalog.schema_version;
+        }
         // Each index, and whether this step has met a document for it.
         let mut indexes = Vec::from_iter(
             (catalog.indexes.iter())
@@ -356,7 +354,9 @@ impl<'a> BatchPlan<'a> {
             });
         backfill.oversized_document = oversized_document;
         if is_finished {
-            return self.edit_catalog().finish_backfills(&backfill.index_ids);
+            return self
+                .edit_catalog()
+                .finish_backfills(&backfill.index_ids, backfill.schema_version);
         }
         let list_ids = |has_work| {
             let selected = indexes.iter().filter(|entry| entry.1 == has_work);

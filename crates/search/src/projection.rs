@@ -35,6 +35,7 @@ pub(crate) struct ScoreColumn<'a> {
 }
 
 enum ColumnSource<'a> {
+    Key,
     Given { scores: &'a [Option<f64>] },
     Score { clause_index: usize },
     HashField { identifier: &'a [u8] },
@@ -123,10 +124,9 @@ impl Search<'_> {
                         ColumnSource::HashField { identifier } => {
                             if let Some(value) = document.find_field(identifier) {
                                 writer.write_field(state, name, value)?;
-                            } else if identifier == KEY_FIELD {
-                                writer.response.push_field(name, document.get_key());
                             }
                         }
+                        ColumnSource::Key => writer.response.push_field(name, document.get_key()),
                     }
                 }
                 if matches!(self.request.projection, Projection::AllFields) {
@@ -176,6 +176,7 @@ fn bind_return_fields<'a>(
         }
         let source = match plan.find_score(definition, &field.name) {
             Some(clause_index) => ColumnSource::Score { clause_index },
+            None if field.name == KEY_FIELD => ColumnSource::Key,
             None => {
                 let schema_field = definition
                     .fields

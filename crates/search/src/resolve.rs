@@ -187,13 +187,10 @@ impl Search<'_> {
             }));
         }
         let (ranges, get_id) = (&self.ranges, |hit: &Hit| hit.document_id);
-        (self.undo).visit_documents(self.store, &candidates, get_id, |hit_index, document, _| {
+        (self.undo).visit_document_copies(self.store, &candidates, get_id, |hit_index, document| {
             let hit = candidates[hit_index];
             let is_in_range =
                 |range_index: usize| ranges[range_index].distances.contains_key(&hit.document_id);
-            let Some(document) = document else {
-                return Ok(());
-            };
             let is_match = is_member(self.catalog, index.id, document)
                 && (plan.filter).matches_fields(&index.definition, &document, is_in_range);
             let is_listed = match (&mut *proposal, layout.locate_row(hit.document_id, document)) {
@@ -208,7 +205,6 @@ impl Search<'_> {
                 _ => is_match,
             };
             context.hits.extend(is_listed.then_some(hit));
-            Ok(())
         })
     }
 

@@ -209,7 +209,8 @@ impl Catalog {
         self.needs_backfill(index) || index.list_pending_fields().next().is_some()
     }
 
-    pub fn finish_backfills(&mut self, index_ids: &[IndexId]) {
+    /// The pass has added the fields up to `schema_version`. Later ones stay pending.
+    pub fn finish_backfills(&mut self, index_ids: &[IndexId], schema_version: SchemaVersion) {
         self.backfilled_ids.extend(index_ids);
         self.backfilled_ids.sort_unstable();
         self.backfilled_ids.dedup();
@@ -217,9 +218,9 @@ impl Catalog {
             index_ids.contains(&index.id) && index.list_pending_fields().next().is_some()
         }) {
             let fields = &mut Arc::make_mut(&mut index.definition).fields;
-            fields
-                .iter_mut()
-                .for_each(|field| field.options.is_pending = false);
+            fields.iter_mut().for_each(|field| {
+                field.options.is_pending &= field.options.schema_version > schema_version
+            });
         }
         let oldest_index = self.indexes.iter().find(|index| self.needs_backfill(index));
         self.swept_version = oldest_index.map_or(self.version, |index| index.id.0 - 1);

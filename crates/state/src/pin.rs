@@ -307,6 +307,38 @@ impl UndoReader {
         Ok(())
     }
 
+    /// Like [`Self::visit_documents`], but visits copies without the publish lock, so the time of
+    /// `visit` may grow with the query. Skips the items that had no document.
+    pub fn visit_document_copies<Item>(
+        &mut self,
+        store: &Store,
+        items: &[Item],
+        get_id: impl Fn(&Item) -> DocumentId,
+        mut visit: impl FnMut(usize, Document),
+    ) -> Result<(), ReadError> {
+        let (mut copy, mut charge) = (Vec::new(), ReplyCharge::default());
+        for (index, item) in items.iter().enumerate() {
+            check_cancellation()?;
+            // The undo log keeps a changed document, so it needs neither the lock nor a copy.
+            let address = self.changes.get(&get_id(item)).copied();
+            if let Some(address) = address {
+                if let Some(document) = self.get_old_document(address) {
+                    visit(index, document);
+                }
+                continue;
+            }
+            let state = self.lock_state(store)?;
+            let Some(document) = self.get_document(&state, get_id(item)) else {
+                continue;
+            };
+            charge.grow_to(document.get_bytes().len())?;
+            document.get_bytes().clone_into(&mut copy);
+            drop(state);
+            visit(index, Document::from_valid_bytes(&copy));
+        }
+        Ok(check_cancellation()?)
+    }
+
     /// Returns the document that `key` had at the position. `state` is from [`Self::lock_state`].
     pub fn find_document<'a>(&'a mut self, state: &'a State, key: &[u8]) -> Option<Document<'a>> {
         if let Some(document) = self.find_unchanged_document(state, key) {

@@ -1,8 +1,8 @@
 //! The frequency of a document's most frequent word or stem, by which `TFIDF` divides.
 
 use super::Scorer;
-use crate::analyzer::{find_distinct_stem, find_stem_language};
 use crate::reader::IndexReader;
+use crate::stemmer::Stemmer;
 use crate::term::hash_term;
 use crate::text_terms::list_text_fields;
 use crate::tokenizer::visit_words;
@@ -23,12 +23,12 @@ impl Scorer {
         let mut frequencies = HashMap::<(u64, bool), u64>::new();
         for field_index in list_text_fields(&self.definition) {
             let field = &self.definition.fields[field_index];
-            let language = find_stem_language(&self.definition.options, field);
+            let stemmer = Stemmer::from_field(&self.definition.options, field);
             visit_words(&get_value(&field.identifier), |word| {
                 if self.stop_words.contains_word(word) {
                     return;
                 }
-                let stem = language.and_then(|language| find_distinct_stem(language, word));
+                let stem = stemmer.and_then(|stemmer| stemmer.find_distinct_stem(word));
                 let stem_key = stem.map(|stem| (hash_term(&stem), true));
                 for key in [(hash_term(word), false)].into_iter().chain(stem_key) {
                     if frequencies.len() < MAX_DISTINCT_WORD_COUNT || frequencies.contains_key(&key)

@@ -20,7 +20,7 @@ pub(super) fn parse_index_definition(
         fields: Vec::new(),
         skips_initial_scan: false,
         options: IndexOptions {
-            analyzer: Analyzer::Version2(Language::default()),
+            analyzer: Analyzer::Version3(Language::default()),
             ..IndexOptions::default()
         },
     };
@@ -105,7 +105,7 @@ fn parse_index_options(
                 let words = arguments.take_counted("STOPWORDS count", MAX_STOP_WORD_COUNT)?;
                 options.stop_words = Some(copy_strings(words, "STOPWORDS", MAX_STOP_WORD_BYTES)?);
             }
-            "LANGUAGE" => options.analyzer = Analyzer::Version2(parse_language(arguments)?),
+            "LANGUAGE" => options.analyzer = Analyzer::Version3(parse_language(arguments)?),
             "SCORE" => options.default_score = Some(arguments.take_number("SCORE", 0.0..=1.0)?),
             // These affect only the memory that Redis spends on an index.
             "MAXTEXTFIELDS" => options.has_max_text_fields = true,

@@ -323,7 +323,7 @@ impl VectorPart {
                     radius,
                     score_field: None,
                 };
-                search.filter = Filter::And(vec![range, search.filter]);
+                search.filter = Filter::And(vec![range, Filter::Query(Box::new(search.filter))]);
             }
             None => {
                 search.knn = Some(KnnClause {

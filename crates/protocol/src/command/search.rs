@@ -69,7 +69,8 @@ impl SearchParser {
         let parsed_query = parsed_query?;
         (request.filter, request.knn) = (parsed_query.filter, parsed_query.knn);
         if !conditions.is_empty() {
-            conditions.push(std::mem::replace(&mut request.filter, Filter::All));
+            let query = std::mem::replace(&mut request.filter, Filter::All);
+            conditions.push(Filter::Query(Box::new(query)));
             request.filter = Filter::And(conditions);
         }
         match request.knn.as_ref().map(|knn| knn.neighbor_count) {

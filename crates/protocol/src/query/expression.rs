@@ -64,9 +64,19 @@ fn parse_operand(input: &mut Input, text_fields: &[Bytes]) -> ParseResult<Filter
     }
     count_terms(input, text_fields.len().max(1))?;
     input.state.nesting_depth += 1;
-    skip_separators(input);
+    skip_space(input);
+    let start = input.input;
+    let is_at_end = matches!(skip_separators(input), None | Some(b'|' | b')'));
+    let punctuation = &start[..start.len() - input.len()];
     check_number_term(input)?;
-    let operand = if let Some(operator @ (b'-' | b'~')) = input.peek_token() {
+    let operand = if is_at_end && !punctuation.is_empty() {
+        // Clients join the parts of a user's text with `|`, and a dash between spaces is such a part.
+        Filter::Text {
+            attributes: text_fields.to_vec(),
+            phrase: share_bytes(input, punctuation),
+            form: TextForm::Quoted,
+        }
+    } else if let Some(operator @ (b'-' | b'~')) = input.peek_token() {
         input.next_token();
         let operand = Box::new(parse_operand(input, text_fields)?);
         if skip_separators(input).is_some_and(|byte| ![b')', b'=', operator].contains(&byte)) {

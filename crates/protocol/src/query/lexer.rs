@@ -22,7 +22,7 @@ const MAX_TERM_COUNT: usize = 65_536;
 /// Each term with `*` is compared with the vocabulary of its fields.
 const MAX_AFFIX_COUNT: usize = 64;
 /// ASCII punctuation that is no operator, and so separates the words of a text term.
-const PLAIN_PUNCTUATION: &[u8] = b"!#&+/?^";
+const PLAIN_PUNCTUATION: &[u8] = b"!#&+/?^`";
 /// Each use of a parameter, and each field of a phrase, costs as much work and memory as a copy.
 const MAX_EXPANDED_BYTES: usize = RequestLimits::AUTHENTICATED.max_request_bytes;
 

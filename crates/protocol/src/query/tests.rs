@@ -100,6 +100,7 @@ fn render_filter(filter: &Filter) -> String {
             render_text(attribute),
             render_text(part)
         ),
+        Filter::Query(operand) => render_filter(operand),
         Filter::Optional(operand) => format!("optional({})", render_filter(operand)),
         Filter::Weighted(operand, weight) => format!("{weight}*{}", render_filter(operand)),
         Filter::Missing { attribute } => format!("missing({})", render_text(attribute)),

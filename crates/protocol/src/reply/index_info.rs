@@ -39,6 +39,7 @@ pub(super) fn build_reply(info: &IndexInfo, version: RespVersion) -> Reply {
     let analyzer_version: u8 = match options.analyzer {
         Analyzer::Version1 => 1,
         Analyzer::Version2(_) => 2,
+        Analyzer::Version3(_) => 3,
     };
     let attributes = definition
         .fields

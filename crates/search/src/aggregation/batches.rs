@@ -179,7 +179,7 @@ impl GroupFinder {
             }
         }
         for (reducer_index, numbers) in inputs.into_iter().enumerate() {
-            memory.add_bytes(table.reduce_numbers(reducer_index, &row_numbers, numbers))?;
+            table.reduce_numbers(reducer_index, &row_numbers, numbers, memory)?;
         }
         Ok(true)
     }

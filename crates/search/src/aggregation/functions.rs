@@ -5,7 +5,8 @@ use jiff::civil::DateTime;
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::tz::Offset;
 use jiff::{Timestamp, fmt::strtime};
-use std::ops::RangeInclusive;
+use smallvec::SmallVec;
+use std::ops::{Range, RangeInclusive};
 use vecgraft_filter::{compute_distance_meters, parse_point};
 use vecgraft_model::{CommandError, GeoPoint, Value, format_number, quote_bytes};
 
@@ -43,8 +44,8 @@ pub(super) fn find_function(name: &str) -> Result<(Function, RangeInclusive<usiz
         "!" => (|values| create_number(!is_truthy(&values[0])), 1..=1),
         "to_number" => (|values| create_number(convert_to_number(&values[0])?), 1..=1),
         "to_str" => (|values| Ok(Value::Text(convert_to_text(&values[0]))), 1..=1),
-        "lower" => (|values| map_text(values, <[u8]>::to_ascii_lowercase), 1..=1),
-        "upper" => (|values| map_text(values, <[u8]>::to_ascii_uppercase), 1..=1),
+        "lower" => (|values| map_text(values, convert_to_lower_case), 1..=1),
+        "upper" => (|values| map_text(values, str::to_uppercase), 1..=1),
         "strlen" => (|values| create_number(get_text(&values[0])?.len() as f64), 1..=1),
         "startswith" => (|values| create_number(get_text(&values[0])?.starts_with(get_text(&values[1])?)), 2..=2),
         "contains" => (count_occurrences, 2..=2),
@@ -118,8 +119,22 @@ fn create_number(number: impl Into<f64>) -> FunctionResult {
     Ok(Value::Number(number.into()))
 }
 
-fn map_text(values: &[Value], convert: fn(&[u8]) -> Vec<u8>) -> FunctionResult {
-    Ok(get_text(&values[0]).map_or(Value::Null, |text| Value::Text(convert(text).into())))
+/// `to_lowercase` gives `İ` a combining dot, which would separate `İzmir` from `izmir`.
+fn convert_to_lower_case(text: &str) -> String {
+    text.replace('İ', "i").to_lowercase()
+}
+
+/// Bytes that are not UTF-8 stay as they are.
+fn map_text(values: &[Value], convert: fn(&str) -> String) -> FunctionResult {
+    let convert_text = |text: &Bytes| {
+        let mut converted = Vec::with_capacity(text.len());
+        for chunk in text.utf8_chunks() {
+            converted.extend(convert(chunk.valid()).bytes());
+            converted.extend(chunk.invalid());
+        }
+        Value::Text(converted.into())
+    };
+    Ok(get_text(&values[0]).map_or(Value::Null, convert_text))
 }
 
 /// Occurrences may overlap. The time is linear in the length of the text.
@@ -142,7 +157,8 @@ fn count_occurrences(values: &[Value]) -> FunctionResult {
     create_number(count as f64)
 }
 
-/// A negative offset counts from the end, and a negative length ends that far before it.
+/// A negative offset counts from the end, and a negative length ends that far before it. Both count
+/// bytes, as in Redis. Of UTF-8, the result has the characters that begin in that range.
 fn take_substring(values: &[Value]) -> FunctionResult {
     let text = get_text(&values[0])?;
     let locate = |start: usize, value: &Value| {
@@ -153,28 +169,49 @@ fn take_substring(values: &[Value]) -> FunctionResult {
             .clamp(start, text.len()))
     };
     let start = locate(0, &values[1])?;
-    Ok(Value::copy_text(&text[start..locate(start, &values[2])?]))
+    let bounds = [start, locate(start, &values[2])?];
+    let [start, end] = str::from_utf8(text).map_or(bounds, |text| {
+        bounds.map(|offset| text.ceil_char_boundary(offset))
+    });
+    Ok(Value::copy_text(&text[start..end]))
 }
 
-fn create_byte_set(bytes: &[u8]) -> [bool; 256] {
-    let mut set = [false; 256];
-    bytes.iter().for_each(|&byte| set[usize::from(byte)] = true);
-    set
+/// Lists the offset and the bytes of each UTF-8 character, and of each other byte.
+fn list_characters(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+    let characters = text.utf8_chunks().flat_map(|chunk| {
+        let valid = chunk.valid().split_inclusive(|_| true).map(str::as_bytes);
+        valid.chain(chunk.invalid().chunks(1))
+    });
+    characters.scan(0, |end, character| {
+        Some((std::mem::replace(end, *end + character.len()), character))
+    })
+}
+
+/// Returns whether a character is one of those of `text`.
+fn create_character_check(text: &[u8]) -> impl Fn(&[u8]) -> bool {
+    let characters = list_characters(text).map(|(_, character)| character);
+    let mut characters = SmallVec::<[_; 8]>::from_iter(characters);
+    characters.sort_unstable();
+    move |character| characters.binary_search(&character).is_ok()
 }
 
 fn split_text(values: &[Value]) -> FunctionResult {
-    let is_separator = create_byte_set(get_optional_text(values.get(1), b",")?);
-    let is_trimmed = create_byte_set(get_optional_text(values.get(2), b" ")?);
-    let trim_part = |part: &[u8]| {
-        let is_kept = |&byte: &u8| !is_trimmed[usize::from(byte)];
-        Some(Value::copy_text(
-            &part[part.iter().position(is_kept)?..=part.iter().rposition(is_kept)?],
-        ))
-    };
-    let parts = get_text(&values[0])?.split(|&byte| is_separator[usize::from(byte)]);
-    Ok(Value::List(
-        parts.filter_map(trim_part).take(MAX_SPLIT_COUNT).collect(),
-    ))
+    let is_separator = create_character_check(get_optional_text(values.get(1), b",")?);
+    let is_trimmed = create_character_check(get_optional_text(values.get(2), b" ")?);
+    let (text, mut parts) = (get_text(&values[0])?, Vec::new());
+    let mut part = None::<Range<usize>>;
+    for (offset, character) in list_characters(text) {
+        if is_separator(character) {
+            parts.extend(part.take());
+            if parts.len() == MAX_SPLIT_COUNT {
+                break;
+            }
+        } else if !is_trimmed(character) {
+            part.get_or_insert(offset..offset).end = offset + character.len();
+        }
+    }
+    let parts = (parts.into_iter().chain(part)).map(|part| Value::copy_text(&text[part]));
+    Ok(Value::List(parts.collect()))
 }
 
 fn format_values(values: &[Value]) -> FunctionResult {
@@ -252,8 +289,14 @@ fn format_time(values: &[Value]) -> FunctionResult {
     Ok(text.map_or(Value::Null, |text| Value::Text(text.into())))
 }
 
+/// A time without an offset is in UTC. One that names only its zone has no known offset.
 fn parse_time(values: &[Value]) -> FunctionResult {
     let time = BrokenDownTime::parse(get_text(&values[1])?, get_text(&values[0])?);
-    Ok((time.and_then(|time| time.to_datetime()))
-        .map_or(Value::Null, |time| Value::Number(count_seconds(time))))
+    let timestamp = time.and_then(|mut time| {
+        if time.offset().is_none() && time.iana_time_zone().is_none() {
+            time.set_offset(Some(Offset::UTC));
+        }
+        time.to_timestamp()
+    });
+    Ok(timestamp.map_or(Value::Null, |own| Value::Number(own.as_second() as f64)))
 }

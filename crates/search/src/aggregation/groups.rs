@@ -125,29 +125,29 @@ impl GroupTable {
         memory: &mut PipelineMemory,
     ) -> Result<(), CommandError> {
         let accumulators = &mut self.accumulators[group_index * self.reducers.len()..];
-        let added_bytes = (accumulators.iter_mut().zip(&self.reducers)).map(
+        (accumulators.iter_mut().zip(&self.reducers)).try_for_each(
             |(accumulator, (function, slot_indexes))| {
-                accumulator.add_rows(*function, slot_indexes, row, row_count)
+                accumulator.add_rows(*function, slot_indexes, row, row_count, memory)
             },
-        );
-        memory.add_bytes(added_bytes.sum())
+        )
     }
 
     /// Adds one row to each of `group_indexes`, for one reducer. `numbers` has its inputs, if it takes
-    /// any. Returns the added memory.
+    /// any.
     pub fn reduce_numbers(
         &mut self,
         reducer_index: usize,
         group_indexes: &[usize],
         numbers: &[f64],
-    ) -> usize {
+        memory: &mut PipelineMemory,
+    ) -> Result<(), CommandError> {
         let (function, reducer_count) = (self.reducers[reducer_index].0, self.reducers.len());
         let add_row = |(row_index, group_index): (usize, &usize)| {
             let number = numbers.get(row_index).copied().unwrap_or(f64::NAN);
             self.accumulators[group_index * reducer_count + reducer_index]
-                .add_number(function, number)
+                .add_number(function, number, memory)
         };
-        group_indexes.iter().enumerate().map(add_row).sum()
+        group_indexes.iter().enumerate().try_for_each(add_row)
     }
 
     /// Returns the keys and the results of each group, in the order of the keys.

@@ -5,6 +5,7 @@
 
 mod arrange;
 mod batches;
+mod exact_sum;
 mod expression;
 mod functions;
 mod groups;
@@ -21,10 +22,10 @@ pub use value_cache::remove_idle_value_caches;
 use crate::{SearchContext, search_at_pin};
 use bytes::Bytes;
 use scan::ColumnScan;
-use std::collections::BTreeSet;
-use vecgraft_filter::{find_field_index, visit_terms};
+use vecgraft_filter::find_field_index;
 use vecgraft_model::*;
 use vecgraft_state::Store;
+use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::pin::{Pin, ReadError};
 use vecgraft_state::pinned_index::PinnedIndex;
 use vecgraft_state::reply_budget::ReplyCharge;
@@ -42,11 +43,23 @@ pub(crate) fn aggregate_at_pin(
     request: &AggregateRequest,
     context: &mut SearchContext,
 ) -> Result<AggregateResponse, ReadError> {
-    let catalog = pin.catalog.clone();
-    let index = &catalog.indexes[catalog.find_index_number(&request.search.index_name)?];
-    let (definition, mut search) = (&*index.definition, request.search.clone());
+    let (catalog, search) = (pin.catalog.clone(), request.search.clone());
+    let index = &catalog.indexes[catalog.find_index_number(&search.index_name)?];
     let score_names = list_score_names(&search);
-    let mut run = PipelineRun::bind_pipeline(&request.pipeline, definition, &score_names)?;
+    let run = PipelineRun::bind_pipeline(&request.pipeline, &index.definition, &score_names)?;
+    run_pipeline(store, pin, pinned_indexes, index, search, run, context)
+}
+
+fn run_pipeline(
+    store: &Store,
+    pin: &mut Pin,
+    pinned_indexes: &[PinnedIndex],
+    index: &IndexEntry,
+    mut search: SearchRequest,
+    mut run: PipelineRun,
+    context: &mut SearchContext,
+) -> Result<AggregateResponse, ReadError> {
+    let definition = &*index.definition;
     let has_column = |field_index: usize| {
         !matches!(
             definition.fields[field_index].kind,
@@ -67,8 +80,9 @@ pub(crate) fn aggregate_at_pin(
         (search.sort_order, end_rank) = (limit.sort_order, limit.hit_count);
     }
     // Only the order of a plain filter is cheap to resume.
-    let is_paged =
-        score_names.is_empty() && !search.has_vector_clause() && search.sort_order.is_none();
+    let is_paged = list_score_names(&search).is_empty()
+        && !search.has_vector_clause()
+        && search.sort_order.is_none();
     search.projection = run.get_projection();
     search.limit = end_rank.min(if is_paged {
         FIRST_PAGE_HIT_COUNT
@@ -100,43 +114,35 @@ pub(crate) fn list_tags_at_pin(
     attribute: &Bytes,
     context: &mut SearchContext,
 ) -> Result<Reply, ReadError> {
-    let definition = pin.catalog.indexes[pin.catalog.find_index_number(index_name)?]
-        .definition
-        .clone();
-    let field = &definition.fields[find_field_index(&definition, attribute)?];
+    let catalog = pin.catalog.clone();
+    let index = &catalog.indexes[catalog.find_index_number(index_name)?];
+    let field = &index.definition.fields[find_field_index(&index.definition, attribute)?];
     if !matches!(field.kind, FieldKind::Tag { .. }) {
         let message = format!("field {} is not a TAG field", quote_bytes(attribute));
         return Err(CommandError::Invalid(message).into());
     }
-    let request = AggregateRequest {
-        search: SearchRequest {
-            index_name: index_name.clone(),
-            ..SearchRequest::default()
-        },
-        pipeline: Pipeline {
-            steps: vec![PipelineStep::Group {
-                properties: vec![attribute.clone()],
-                reducers: Vec::new(),
-            }],
-            ..Pipeline::default()
-        },
-        cursor: None,
+    let search = SearchRequest {
+        index_name: index_name.clone(),
+        ..SearchRequest::default()
     };
-    let groups = aggregate_at_pin(store, pin, &[], &request, context)?;
-    let (mut tags, mut memory) = (BTreeSet::new(), memory::PipelineMemory::default());
+    let pipeline = Pipeline {
+        steps: vec![PipelineStep::Group {
+            properties: vec![attribute.clone()],
+            reducers: Vec::new(),
+        }],
+        ..Pipeline::default()
+    };
+    let mut run = PipelineRun::bind_pipeline(&pipeline, &index.definition, &[])?;
+    run.split_tags_first(field.kind.clone());
+    let groups = run_pipeline(store, pin, &[], index, search, run, context)?;
+    let (mut tags, mut memory) = (Vec::new(), memory::PipelineMemory::default());
     for (_, value) in groups.list_rows().flatten() {
-        let mut added_bytes = 0;
-        if let Value::Text(text) = value {
-            visit_terms(&field.kind, &text, |tag| {
-                if !tags.contains(tag) {
-                    added_bytes += 3 * size_of::<Reply>() + tag.len();
-                    tags.insert(Bytes::copy_from_slice(tag));
-                }
-            });
+        if let Value::Text(tag) = value {
+            memory.add_bytes(2 * size_of::<Reply>() + tag.len())?;
+            tags.push(Reply::Bulk(tag));
         }
-        memory.add_bytes(added_bytes)?;
     }
-    Ok(Reply::Array(tags.into_iter().map(Reply::Bulk).collect()))
+    Ok(Reply::Array(tags))
 }
 
 /// Lists the names under which the hits of `search` carry numbers.

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::ops::Range;
+use vecgraft_filter::visit_terms;
 use vecgraft_model::*;
 use vecgraft_state::cancellation::check_cancellation;
 
@@ -23,6 +24,8 @@ enum Step {
         slot_index: usize,
     },
     Filter(BoundExpression),
+    /// Replaces the value of the only slot by the list of its tags.
+    SplitTags(FieldKind),
     Limit(Range<usize>),
     Sort(RowSorter),
     Group(GroupTable),
@@ -136,6 +139,11 @@ impl<'a> PipelineRun<'a> {
         })
     }
 
+    /// Makes the steps see each tag of the only input, which is a field of `kind`.
+    pub(super) fn split_tags_first(&mut self, kind: FieldKind) {
+        self.steps.insert(0, (Step::SplitTags(kind), 0));
+    }
+
     /// Returns the fields that the hits of `collect_hits` must have.
     pub fn get_projection(&self) -> Projection {
         let create_field = |input: &Input| ReturnField {
@@ -151,7 +159,8 @@ impl<'a> PipelineRun<'a> {
     /// Returns whether the result is the same for every order of the hits.
     pub(super) fn accepts_unordered_rows(&self) -> bool {
         let mut steps = self.steps.iter().map(|(step, _)| step);
-        let first_step = steps.find(|step| !matches!(step, Step::Apply { .. } | Step::Filter(_)));
+        let first_step =
+            steps.find(|step| matches!(step, Step::Limit(_) | Step::Sort(_) | Step::Group(_)));
         matches!(first_step, Some(Step::Group(table)) if !table.needs_ordered_rows())
     }
 
@@ -221,14 +230,17 @@ impl<'a> PipelineRun<'a> {
                     .map_or(&input.source_name, |index| {
                         &self.definition.fields[index].identifier
                     });
-                let value = (hits.get_fields(hit_index).find(|(own, _)| own == name))
-                    .map(|(_, value)| value)
-                    .or_else(|| (name == KEY_FIELD).then(|| hits.get_key(hit_index)));
+                let value = match input.source_name == KEY_FIELD {
+                    true => Some(hits.get_key(hit_index)),
+                    false => (hits.get_fields(hit_index).find(|(own, _)| own == name))
+                        .map(|(_, value)| value),
+                };
                 row[input.slot_index] = self.memory.add_row_value(input.parse_value(value))?;
             }
             if let Some(slot_index) = self.all_fields_slot_index {
                 let texts = hits
                     .get_fields(hit_index)
+                    .filter(|(name, _)| *name != KEY_FIELD)
                     .flat_map(|(name, value)| [name, value]);
                 let list = Value::List(texts.map(Value::copy_text).collect());
                 row[slot_index] = self.memory.add_row_value(list)?;
@@ -267,6 +279,13 @@ impl<'a> PipelineRun<'a> {
                 } => row[*slot_index] = expression.evaluate_row(row, &mut self.memory)?,
                 Step::Filter(expression)
                     if is_truthy(&expression.evaluate_row(row, &mut self.memory)?) => {}
+                Step::SplitTags(kind) => {
+                    let mut tags = Vec::new();
+                    if let Value::Text(text) = &row[0] {
+                        visit_terms(kind, text, |tag| tags.push(Value::copy_text(tag)));
+                    }
+                    row[0] = self.memory.add_row_value(Value::List(tags.into()))?;
+                }
                 Step::Limit(page) if page.contains(&(*received_count as usize - 1)) => {}
                 Step::Filter(_) | Step::Limit(_) => return Ok(()),
                 Step::Sort(sorter) => return sorter.add_row(row, &mut self.memory),
@@ -291,7 +310,7 @@ impl<'a> PipelineRun<'a> {
                 } => (expression, Some(*slot_index)),
                 Step::Filter(expression) => (expression, None),
                 Step::Group(table) => return finder.add_batch(table, &batch, &mut self.memory),
-                Step::Limit(_) | Step::Sort(_) => break,
+                Step::SplitTags(_) | Step::Limit(_) | Step::Sort(_) => break,
             };
             match (
                 batch.evaluate_expression(expression).map(Cow::into_owned),
@@ -338,7 +357,7 @@ impl<'a> PipelineRun<'a> {
 
     /// Ends the input, and returns the result.
     pub fn finish_rows(mut self, position: Position) -> Result<AggregateResponse, CommandError> {
-        // The rows that the last `LIMIT` or `MAX` has removed, unless a `GROUPBY` follows it.
+        // The rows that the last `LIMIT` or `MAX` has removed, unless a `GROUPBY` or `FILTER` follows it.
         let mut removed_count = 0;
         for step_index in 0..self.steps.len() {
             let (step, received_count) = &mut self.steps[step_index];
@@ -348,7 +367,8 @@ impl<'a> PipelineRun<'a> {
             };
             let rows: Box<dyn Iterator<Item = Vec<Value>>>;
             (removed_count, rows) = match std::mem::replace(step, Step::Limit(0..0)) {
-                Step::Apply { .. } | Step::Filter(_) => continue,
+                Step::Apply { .. } | Step::SplitTags(_) => continue,
+                Step::Filter(_) => (0, Box::new(std::iter::empty()) as _),
                 Step::Limit(page) => (
                     count_removed(&page),
                     Box::new(std::iter::empty()) as Box<dyn Iterator<Item = _>>,

@@ -65,7 +65,9 @@ impl<'a> Properties<'a> {
     }
 
     fn find_field_index(&self, attribute: &[u8]) -> Option<usize> {
-        (self.definition.fields.iter()).position(|field| field.attribute == attribute)
+        (self.definition.fields.iter())
+            .position(|field| field.attribute == attribute)
+            .filter(|_| attribute != KEY_FIELD)
     }
 
     fn add_input(&mut self, name: &Bytes, source_name: &Bytes) {

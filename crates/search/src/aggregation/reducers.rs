@@ -3,17 +3,17 @@
 //! Invariant: unless `needs_ordered_rows`, the result does not depend on the order of the rows.
 
 use super::arrange::compare_sort_values;
+use super::exact_sum::ExactSum;
+use super::memory::PipelineMemory;
 use hashbrown::HashSet;
-use vecgraft_model::{ReducerFunction, Value};
-use xsum::{Xsum, XsumSmall};
+use vecgraft_model::{CommandError, ReducerFunction, Value};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) enum Accumulator {
     Count(u64),
     /// The minimum or the maximum.
     Extreme(f64),
-    /// The sum is exact until it is read.
-    Sum(Box<XsumSmall>, u64),
+    Sum(Box<ExactSum>, u64),
     Numbers(Vec<f64>),
     Distinct(Box<HashSet<Value>>),
     /// The value and its sort value.
@@ -29,10 +29,20 @@ pub(super) fn needs_ordered_rows(function: ReducerFunction) -> bool {
     )
 }
 
-fn sum_exactly(numbers: impl Iterator<Item = f64>) -> f64 {
-    let mut sum = XsumSmall::default();
-    numbers.for_each(|number| sum.add(number));
-    sum.sum()
+/// Charges the growth of `numbers` before it allocates space for `added_count` more.
+fn reserve_numbers(
+    numbers: &mut Vec<f64>,
+    added_count: usize,
+    memory: &mut PipelineMemory,
+) -> Result<(), CommandError> {
+    let (old_capacity, count) = (numbers.capacity(), numbers.len() + added_count);
+    if count > old_capacity {
+        let capacity = count.max(2 * old_capacity);
+        memory.add_bytes(capacity * size_of::<f64>())?;
+        numbers.reserve_exact(capacity - numbers.len());
+        memory.remove_bytes(old_capacity * size_of::<f64>());
+    }
+    Ok(())
 }
 
 impl Accumulator {
@@ -54,7 +64,7 @@ impl Accumulator {
     pub fn count_initial_bytes(&self) -> usize {
         2 * size_of::<Self>()
             + match self {
-                Self::Sum(..) => size_of::<XsumSmall>() + 67 * size_of::<i64>(),
+                Self::Sum(..) => size_of::<ExactSum>(),
                 Self::Distinct(_) => 4 * size_of::<Value>(),
                 _ => 0,
             }
@@ -62,7 +72,12 @@ impl Accumulator {
 
     /// Like `add_rows` for one row whose input is `number`.
     #[inline(always)]
-    pub fn add_number(&mut self, function: ReducerFunction, number: f64) -> usize {
+    pub fn add_number(
+        &mut self,
+        function: ReducerFunction,
+        number: f64,
+        memory: &mut PipelineMemory,
+    ) -> Result<(), CommandError> {
         match self {
             Self::Count(count) => *count += 1,
             Self::Extreme(extreme) if function == ReducerFunction::Minimum => {
@@ -70,15 +85,15 @@ impl Accumulator {
             }
             Self::Extreme(extreme) => *extreme = extreme.max(number),
             Self::Sum(sum, count) => {
-                sum.add(number);
+                sum.add_number(number);
                 *count += 1;
             }
-            _ => return self.add_rows(function, &[0], &[Value::Number(number)], 1),
+            _ => return self.add_rows(function, &[0], &[Value::Number(number)], 1, memory),
         }
-        0
+        Ok(())
     }
 
-    /// Adds `row_count` copies of `row`, whose inputs are at `slot_indexes`. Returns the added memory.
+    /// Adds `row_count` copies of `row`, whose inputs are at `slot_indexes`.
     #[inline]
     pub fn add_rows(
         &mut self,
@@ -86,42 +101,35 @@ impl Accumulator {
         slot_indexes: &[usize],
         row: &[Value],
         row_count: u64,
-    ) -> usize {
+        memory: &mut PipelineMemory,
+    ) -> Result<(), CommandError> {
         let get_input = || &row[slot_indexes[0]];
         match (self, function) {
             (Self::Count(count), _) => *count += row_count,
             (accumulator @ (Self::Extreme(_) | Self::Sum(..)), _) => {
                 if let Some(number) = get_input().to_number() {
-                    (0..row_count).for_each(|_| _ = accumulator.add_number(function, number));
+                    (0..row_count)
+                        .try_for_each(|_| accumulator.add_number(function, number, memory))?;
                 }
             }
             (Self::Numbers(numbers), _) => {
-                let old_capacity = numbers.capacity();
-                for number in get_input()
-                    .list_elements()
-                    .iter()
-                    .filter_map(Value::to_number)
-                {
-                    numbers.extend(std::iter::repeat_n(
-                        number,
-                        row_count as usize * usize::from(!number.is_nan()),
-                    ));
+                let inputs = (get_input().list_elements().iter()).filter_map(Value::to_number);
+                for number in inputs.filter(|number| !number.is_nan()) {
+                    reserve_numbers(numbers, row_count as usize, memory)?;
+                    numbers.extend(std::iter::repeat_n(number, row_count as usize));
                 }
-                return (numbers.capacity() - old_capacity) * size_of::<f64>();
             }
             (Self::Distinct(values), _) => {
                 let inputs = match function {
                     ReducerFunction::ToList => get_input().list_elements(),
                     _ => std::slice::from_ref(get_input()),
                 };
-                let is_added = |input: &&Value| {
-                    !input.is_absent()
-                        && !values.contains(*input)
-                        && values.insert((*input).clone())
-                };
-                return (inputs.iter().filter(is_added))
-                    .map(|input| size_of::<Value>() + input.count_bytes())
-                    .sum();
+                for input in inputs {
+                    if !input.is_absent() && !values.contains(input) {
+                        memory.add_bytes(size_of::<Value>() + input.count_bytes())?;
+                        values.insert(input.clone());
+                    }
+                }
             }
             (Self::First(first), _) => {
                 let is_descending = function
@@ -136,9 +144,9 @@ impl Accumulator {
                 }) {
                     let count_bytes =
                         |pair: &(Value, Value)| pair.0.count_bytes() + pair.1.count_bytes();
-                    let old_bytes = first.as_deref().map_or(0, count_bytes);
+                    memory.remove_bytes(first.as_deref().map_or(0, count_bytes));
                     let pair = first.insert(Box::new((get_input().clone(), sort_value.clone())));
-                    return count_bytes(pair).saturating_sub(old_bytes);
+                    memory.add_bytes(count_bytes(pair))?;
                 }
             }
             (Self::Sample(sample, count), ReducerFunction::RandomSample { sample_size })
@@ -149,14 +157,17 @@ impl Accumulator {
                 let index = (xxh3_64(&count.to_le_bytes()) % *count) as usize;
                 match sample.len() < sample_size {
                     true => sample.push(get_input().clone()),
-                    false if index < sample_size => sample[index] = get_input().clone(),
-                    false => return 0,
+                    false if index < sample_size => {
+                        let replaced = std::mem::replace(&mut sample[index], get_input().clone());
+                        memory.remove_bytes(replaced.count_bytes());
+                    }
+                    false => return Ok(()),
                 }
-                return get_input().count_bytes();
+                memory.add_bytes(get_input().count_bytes())?;
             }
             (Self::Sample(..), _) => {}
         }
-        0
+        Ok(())
     }
 
     pub fn compute_result(self, function: ReducerFunction) -> Value {
@@ -164,8 +175,8 @@ impl Accumulator {
             (Self::Count(count), _) => count as f64,
             (Self::Extreme(extreme), _) => extreme,
             (Self::Sum(_, 0), _) => f64::NAN,
-            (Self::Sum(mut sum, count), ReducerFunction::Average) => sum.sum() / count as f64,
-            (Self::Sum(mut sum, _), _) => sum.sum(),
+            (Self::Sum(sum, count), ReducerFunction::Average) => sum.compute_sum() / count as f64,
+            (Self::Sum(sum, _), _) => sum.compute_sum(),
             (Self::Numbers(numbers), ReducerFunction::Quantile { .. }) if numbers.is_empty() => {
                 f64::NAN
             }
@@ -175,11 +186,12 @@ impl Accumulator {
             }
             (Self::Numbers(numbers), _) if numbers.len() < 2 => 0.0,
             (Self::Numbers(numbers), _) => {
-                let mean = sum_exactly(numbers.iter().copied()) / numbers.len() as f64;
+                let mean = ExactSum::from_iter(numbers.iter().copied()).compute_sum()
+                    / numbers.len() as f64;
                 let squares = numbers
                     .iter()
                     .map(|number| (number - mean) * (number - mean));
-                (sum_exactly(squares) / (numbers.len() - 1) as f64).sqrt()
+                (ExactSum::from_iter(squares).compute_sum() / (numbers.len() - 1) as f64).sqrt()
             }
             (Self::Distinct(values), ReducerFunction::ToList) => {
                 let mut values = Vec::from_iter(*values);

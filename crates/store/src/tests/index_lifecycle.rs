@@ -55,6 +55,41 @@ fn continue_a_backfill_on_a_new_primary_and_count_invalid_documents() {
 }
 
 #[test]
+fn finish_a_backfill_while_every_batch_adds_a_field() {
+    let mut primary = create_unindexed_primary();
+    primary.write_all((0..200).map(|number| set_field(&format!("p:{number}"), "f3", "1")));
+    primary.write_one(create_index("i", "p:"));
+    let is_filling = |primary: &Primary| {
+        let catalog = primary.store.state.read().catalog.clone();
+        !catalog.is_index_ready(&catalog.indexes[0])
+    };
+    let mut field_count = 0;
+    while is_filling(&primary) {
+        assert!(field_count < 500, "the backfill does not advance");
+        let name = format!("f{field_count}");
+        primary.write_one(WriteCommand::AddFields {
+            index_name: "i".into(),
+            fields: create_definition("", "", vec![(&name, FieldKind::Numeric)]).fields,
+        });
+        field_count += 1;
+    }
+    assert!(field_count > 3);
+    primary.finish_background_work();
+    let request = SearchRequest {
+        index_name: "i".into(),
+        filter: Filter::Missing {
+            attribute: "f3".into(),
+        },
+        ..SearchRequest::default()
+    };
+    let Reply::Search(response) = read_one(&primary.store, ReadCommand::Search(request.into()))
+    else {
+        panic!("the search has failed");
+    };
+    assert_eq!(response.total_count, 0);
+}
+
+#[test]
 fn finish_a_small_backfill_before_a_large_one() {
     for is_same_batch in [false, true] {
         let mut primary = create_unindexed_primary();
@@ -241,6 +276,9 @@ fn resolve_and_swap_aliases() {
 #[test]
 fn limit_the_vector_fields_of_all_indexes() {
     let mut primary = Primary::new(1);
+    // Its payload table does not count.
+    primary.write_one(set_field("note", "text", "x".repeat(1000)));
+    assert_eq!(count_tables(&primary), 1);
     let names = Vec::from_iter((0..MAX_FIELD_COUNT).map(|number| format!("v{number}")));
     let kind = create_vector_kind(ElementType::Float32, 2, Metric::L2);
     for number in 0..8 {
