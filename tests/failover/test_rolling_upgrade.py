@@ -1,10 +1,12 @@
 """Nodes and routers are replaced one at a time, and can be rolled back until the upgrade is final.
 
 The failpoint `next-version` stands for the next release: it adds a cluster version whose records,
-snapshots and state files have another encoding.
+snapshots and state files have another encoding. With the binary of the former release in
+`VECGRAFT_TEST_FORMER_BINARY`, the first test upgrades from that to this one instead.
 """
 
 import itertools
+import os
 import shutil
 import statistics
 import subprocess
@@ -22,6 +24,23 @@ from harness.router import Router, start_router
 
 THIS_RELEASE, NEXT_RELEASE = None, "next-version"
 MAX_WRITE_GAP_S = 0.5
+
+
+@pytest.fixture
+def select_binaries(monkeypatch: pytest.MonkeyPatch) -> None:
+    if not (former_binary := os.environ.get("VECGRAFT_TEST_FORMER_BINARY")):
+        return
+    spawn, binary = Node.spawn, str(get_binary_path())
+
+    def spawn_release(node: Node, **flags: object) -> Node:
+        release = (node.flags | flags).get("failpoints")
+        with monkeypatch.context() as patch:
+            patch.setenv("VECGRAFT_TEST_BINARY", binary if release else former_binary)
+            spawn(node, **flags | {"failpoints": None})
+        node.flags["failpoints"] = release
+        return node
+
+    monkeypatch.setattr(Node, "spawn", spawn_release)
 
 
 def get_cluster_version(node: Node) -> int:
@@ -94,6 +113,7 @@ class RouterLoad:
         return max(end - start for start, end in pairs)
 
 
+@pytest.mark.usefixtures("select_binaries")
 def test_upgrade_roll_back_upgrade_and_finalize_under_load(cluster: Cluster) -> None:
     voters = cluster.start_voters()
     load_products(voters[0])
