@@ -68,7 +68,6 @@ def test_follow_failovers_through_sentinel(cluster: Cluster, name: str) -> None:
     assert cluster.wait_for_primary().execute("HLEN", "steps") == 3
 
 
-@pytest.mark.xfail(reason="+switch-master during its discovery ends the client", strict=False)
 @pytest.mark.parametrize("package", ["ioredis5", "iovalkey"])
 def test_follow_a_failover_with_the_failover_detector(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch, package: str

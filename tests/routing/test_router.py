@@ -1,6 +1,8 @@
 """A router answers like one node, and uses only the nodes of its cluster."""
 
+import contextlib
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -172,6 +174,29 @@ def test_charge_large_replies_to_the_budgets_of_router_and_node(cluster: Cluster
         with pytest.raises(redis.ResponseError, match="--max-client-memory"):
             router.execute("HMGET", "large", *["f"] * field_count)
     pipeline = router.connect().pipeline().hincrby("k", "n").hmget("large", ["f"] * 10)
-    count, error = pipeline.execute(raise_on_error=False)
-    assert count == 1
-    assert "were applied" in str(error)
+    with pytest.raises(redis.OutOfMemoryError, match="--max-client-memory"):
+        pipeline.execute()
+    assert pipeline.hincrby("k", "n").hget("large", "f").execute() == [1, bytes(4 * MIB)]
+
+
+def test_bound_the_memory_of_replies_that_many_connections_await(cluster: Cluster) -> None:
+    primary, value = cluster.start_primary(), bytes(900_000)
+    primary.execute("HSET", "large", "f", value)
+    router = start_router(cluster, primary, max_client_memory="64mb")
+    start_bytes = [read_peak_bytes(process) for process in (router, primary)]
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(32) as executor:
+        clients = [stack.enter_context(RawClient(router.port)) for _ in range(600)]
+        router.pause()
+        for client in clients:
+            client.send_bytes(b"HGET large f\n")
+        router.resume()
+        replies = executor.map(lambda client: client.read_reply(), clients)
+        assert all(reply == value or reply.message.startswith("OOM") for reply in replies)
+    for process, byte_count in zip((router, primary), start_bytes, strict=True):
+        assert read_peak_bytes(process) - byte_count < 200 * MIB
+
+
+def read_peak_bytes(node: Node) -> int:
+    assert node.process is not None
+    status = Path(f"/proc/{node.process.pid}/status").read_text()
+    return int(status.split("VmHWM:")[1].split()[0]) << 10

@@ -17,6 +17,7 @@ import redis
 
 from harness import Cluster, Node, Proxy, wait_until
 from harness.background import repeat_in_background
+from harness.catalog import load_catalog
 from harness.products import build_search, load_products
 from harness.raw_client import ErrorReply, RawClient, encode_request
 from harness.router import Router, get_statistic, start_router
@@ -401,3 +402,86 @@ def test_fail_no_write_when_the_primary_and_a_silent_voter_are_removed(cluster: 
     with run_clients(router, 1, increment_counter):
         addresses = ("127.0.0.1", primary.port, "127.0.0.1", silent_voter.port)
         primary.execute("VOTER", "REMOVE", *addresses)
+
+
+def test_move_a_read_past_nine_silent_replicas(cluster: Cluster, primary: Node) -> None:
+    load_products(primary)
+    replicas = [cluster.start_replica(primary, threads=1) for _ in range(9)]
+    router = start_router(cluster, primary, *replicas, threads=1)
+    with RawClient(router.port) as client:
+        # Until they have had reads, the router may not have its links to them.
+        def has_used_all_replicas() -> bool:
+            check_searches(0, client)
+            return all(get_statistic(replica, "search_count") for replica in replicas)
+
+        wait_until(has_used_all_replicas, "a search on each replica")
+        for replica in replicas:
+            replica.pause()
+        check_searches(0, client)
+
+
+def start_separable_cluster(
+    cluster: Cluster, **replica_flags: object
+) -> tuple[Node, list[Node], Router, Proxy]:
+    """Pausing the proxy cuts the two replicas off from the primary, and spares the router."""
+    primary, proxy = cluster.start_proxied_primary()
+    if replica_flags.get("vector_storage") == "remote":
+        # It would keep the vectors of a small index.
+        load_catalog(primary)
+    router = start_router(cluster, proxy, threads=1)
+    router.execute("DEL", "absent")
+    replica_proxy = cluster.create_proxy(primary)
+    proxy.target_port = replica_proxy.port
+    first_replica = cluster.start_replica(proxy, **replica_flags)
+    replicas = [first_replica, cluster.start_replica(proxy, first_replica, **replica_flags)]
+    return primary, replicas, router.wait_for_nodes(3), replica_proxy
+
+
+def test_fail_no_read_when_replicas_without_vectors_lose_their_holder(cluster: Cluster) -> None:
+    primary, replicas, router, proxy = start_separable_cluster(cluster, vector_storage="remote")
+    expected_vectors = [primary.execute("HGET", key, "v") for key in ("d:1", "d:2")]
+
+    def read_vectors() -> bool:
+        with RawClient(router.port) as client:
+            client.send_bytes(b"MULTI\nHGET d:1 v\nHGET d:2 v\nEXEC\n")
+            return bool([client.read_reply() for _ in range(4)][-1] == expected_vectors)
+
+    def count_reads() -> int:
+        return sum(get_statistic(replica, "read_count") for replica in replicas)
+
+    def has_used_a_replica() -> bool:
+        read_count = count_reads()
+        assert read_vectors()
+        return count_reads() > read_count
+
+    wait_until(has_used_a_replica, "a read on a replica")
+    proxy.pause()
+    # The router tries a node again once it has forgotten its latency.
+    end_time = time.monotonic() + 2
+    while time.monotonic() < end_time:
+        assert read_vectors()
+
+
+def test_write_nothing_to_a_primary_whose_successor_is_unreachable(cluster: Cluster) -> None:
+    primary, (forced_node, replica), router, proxy = start_separable_cluster(cluster)
+    forced_node.wait_for_all_vectors()
+    proxy.pause()
+
+    def force_failover() -> bool:
+        with contextlib.suppress(redis.ResponseError):
+            forced_node.execute("FAILOVER", "FORCE")
+        return forced_node.is_primary()
+
+    # The router then learns of the force only through the replica.
+    router.pause()
+    wait_until(force_failover, "the force")
+    forced_node.execute("HSET", "forced", "f", 1)
+    forced_position = forced_node.get_position()
+    wait_until(lambda: replica.get_position() >= forced_position, "the forced history")
+    forced_node.kill()
+    router.resume()
+    wait_until(lambda: router.get_position() >= forced_position, "the replica's report")
+    with pytest.raises(redis.ResponseError, match="NOREPLICAS"):
+        router.execute("HSET", "lost", "f", 1)
+    assert primary.execute("EXISTS", "lost") == 0
+    router.wait_for_nodes(1)

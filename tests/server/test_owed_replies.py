@@ -152,6 +152,7 @@ def test_acknowledge_transactions_whose_small_replies_find_no_room(node: Node) -
         *_, (write_reply, read_reply) = [client.read_reply() for _ in range(4)]
         assert write_reply == 2
         assert isinstance(read_reply, ErrorReply)
+        assert read_reply.message.startswith("TIMEOUT"), "OOM would mean that nothing was applied"
 
 
 def test_read_a_pipeline_ahead_while_another_client_holds_half_of_the_budget(node: Node) -> None:

@@ -335,3 +335,50 @@ def test_refuse_all_or_none_of_a_pipeline_while_the_node_takes_over(cluster: Clu
         with repeat_in_background(partial(send_pipeline, successor)):
             wait_until(partial(hand_over, successor), "the handover")
     assert mixed_replies == []
+
+
+@pytest.mark.parametrize("checks_role", [False, True])
+def test_send_no_readonly_to_a_pipeline_that_pauses_across_a_failover(
+    cluster: Cluster, checks_role: bool
+) -> None:
+    """node-redis resends a whole pipeline after READONLY, and redis-py after a close."""
+    primary, *_ = cluster.start_voters()
+    with RawClient(primary.port) as client:
+        client.execute("ROLE" if checks_role else "PING")
+        start_time = time.monotonic()
+        client.send_bytes(INCREMENT * 200)
+        time.sleep(0.5)
+        primary.execute("FAILOVER")
+        client.send_bytes(INCREMENT * 200)
+        if time.monotonic() - start_time > 4:
+            pytest.skip("the machine paused this client for longer than a pipeline may pause")
+        replies = [client.read_reply() for _ in range(400)]
+        assert client.read_until_closed() == b""
+    assert replies[:200] == list(range(1, 201))
+    assert all(reply.message.startswith("NOREPLICAS") for reply in replies[200:])
+
+
+@repeat_through_router
+def test_read_a_pipeline_within_the_budget_before_the_timeout_of_its_client(
+    cluster: Cluster,
+) -> None:
+    primary = cluster.start_primary(max_client_memory="64mb")
+    with RawClient(primary.port) as client:
+        client.socket.settimeout(5)
+        client.send_bytes(INCREMENT + b"WAIT 1 0\n" + encode_request("EXISTS", bytes(MIB)) * 56)
+        assert client.read_reply() == 1
+
+
+def test_abort_a_watched_transaction_on_its_connection_after_a_failover(cluster: Cluster) -> None:
+    """After a close or READONLY, ioredis and node-redis send the transaction without its WATCH."""
+    primary, *_ = cluster.start_voters()
+    transaction = b"MULTI\nHSET k f 1\nEXEC\n"
+    with RawClient(primary.port) as client:
+        client.execute("ROLE")
+        client.execute("WATCH", "k")
+        primary.execute("FAILOVER")
+        client.send_bytes(transaction)
+        assert client.read_until_closed() == b"+OK\r\n+QUEUED\r\n*-1\r\n"
+    with RawClient(primary.port) as client:
+        client.send_bytes(b"WATCH k\n" + transaction)
+        assert client.read_until_closed().splitlines()[3].startswith((b"-NOREPLICAS", b"*-1"))

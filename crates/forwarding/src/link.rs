@@ -38,6 +38,7 @@ pub struct Target {
     pub role: NodeRole,
     pub leadership_nonce: u64,
     pub position: Position,
+    pub has_all_vectors: bool,
     pub thread_count: u32,
     /// The search work that it is offered, divided by its cores.
     pub utilization: f32,

@@ -138,6 +138,11 @@ pub enum WriteCommand {
     },
     /// Precedes the commands of a transaction that follows `WATCH`. If it fails, they all do.
     CheckUnchanged(WatchedKeys),
+    /// Follows the commands of a router's transaction, which is refused whole if their replies exceed
+    /// `max_bytes`. No client can send it.
+    LimitReplies {
+        max_bytes: usize,
+    },
     HashDelete {
         key: Bytes,
         fields: Vec<Bytes>,
@@ -218,6 +223,7 @@ impl WriteCommand {
             Delete { keys } => keys,
             Versioned { command, .. } => command.list_keys(),
             CheckUnchanged(_)
+            | LimitReplies { .. }
             | FlushAll
             | CreateIndex(_)
             | AddFields { .. }
@@ -263,6 +269,7 @@ impl DataCommand {
                     | HashDelete { .. }
                     | FlushAll
                     | CheckUnchanged(_)
+                    | LimitReplies { .. }
                     | DropIndex { .. }
                     | DeleteAlias { .. }
             )

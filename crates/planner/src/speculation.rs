@@ -79,8 +79,9 @@ impl Planner {
 
 fn names_its_keys(command: &DataCommand) -> bool {
     use ReadCommand::*;
+    use vecgraft_model::WriteCommand::{CheckUnchanged, LimitReplies};
     match command {
-        DataCommand::Write(vecgraft_model::WriteCommand::CheckUnchanged(_)) => true,
+        DataCommand::Write(CheckUnchanged(_) | LimitReplies { .. }) => true,
         DataCommand::Write(write) => !write.list_keys().is_empty(),
         DataCommand::Read(read) => matches!(
             read,

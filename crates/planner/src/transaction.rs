@@ -126,6 +126,9 @@ impl<'a> BatchPlan<'a> {
                     self.load_for_read(command);
                     reader.execute_read(&self.overlay, command)
                 }
+                DataCommand::Write(WriteCommand::LimitReplies { max_bytes }) => {
+                    check_reply_bytes(&replies, *max_bytes).map(|()| Reply::OK)?
+                }
                 DataCommand::Write(command) => {
                     self.execute_write(command).unwrap_or_else(Reply::Error)
                 }
@@ -213,6 +216,7 @@ impl<'a> BatchPlan<'a> {
                 .set_guarded_fields(key, fields, *must_exist)
                 .map(reply_integer),
             WriteCommand::CheckUnchanged(watched) => self.check_watched_keys(watched),
+            WriteCommand::LimitReplies { .. } => unreachable!("execute_transaction checks it"),
             WriteCommand::HashDelete { key, fields } => {
                 Ok(reply_integer(self.delete_fields(key, fields)))
             }
@@ -275,6 +279,15 @@ fn sets_expiry(command: &DataCommand) -> bool {
         command.get_unversioned_write(),
         Some(WriteCommand::Expire { .. })
     )
+}
+
+fn check_reply_bytes(replies: &[Reply], max_bytes: usize) -> Result<(), CommandError> {
+    match replies.iter().map(Reply::count_bytes).sum::<usize>() {
+        reply_bytes if reply_bytes > max_bytes => Err(CommandError::OutOfMemory(format!(
+            "replies of {reply_bytes} bytes exceed the {max_bytes} that the router's --max-client-memory allows"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 fn deletes_one_key(transaction: &Transaction) -> bool {

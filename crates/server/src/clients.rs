@@ -281,7 +281,18 @@ impl ClientRegistry {
         let read_ahead_bytes = self.read_ahead_bytes.load(Relaxed);
         free_bytes > self.max_buffer_bytes / 4
             && read_ahead_bytes < free_bytes / 5 * 3
-            && (read_ahead_bytes < PROCESS_CHECK_BYTES || !self.is_process_full.load(Relaxed))
+            && self.fits_process()
+    }
+
+    /// Like `has_read_ahead_capacity`, for a pipeline that would otherwise be resent. It leaves the
+    /// headroom of `Registration::try_reserve_with_headroom`, and 1/32 for the reservations of others.
+    pub fn has_pipeline_capacity(&self) -> bool {
+        self.get_buffer_bytes() < self.max_buffer_bytes / 32 * 27 && self.fits_process()
+    }
+
+    fn fits_process(&self) -> bool {
+        self.read_ahead_bytes.load(Relaxed) < PROCESS_CHECK_BYTES
+            || !self.is_process_full.load(Relaxed)
     }
 
     pub fn is_budget_nearly_full(&self) -> bool {

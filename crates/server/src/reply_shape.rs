@@ -21,7 +21,10 @@ pub enum ReplySlot {
     },
     Constant(Reply),
     /// Takes the reply to the check of a `WATCH`, and is no element. These slots come first.
-    Guard,
+    Guard {
+        /// The node accepted writes at the `WATCH`.
+        began_on_primary: bool,
+    },
 }
 
 pub enum ReplyShape {
@@ -60,6 +63,14 @@ impl ReplyShape {
         !matches!(self, Self::Exec { .. })
     }
 
+    /// Returns the first slot of a transaction that follows a `WATCH`.
+    pub fn get_guard(&self) -> Option<&ReplySlot> {
+        let Self::Exec { slots, .. } = self else {
+            return None;
+        };
+        (slots.first()).filter(|slot| matches!(slot, ReplySlot::Guard { .. }))
+    }
+
     /// Returns the error that would be the whole reply.
     pub fn find_bare_error<'a>(
         &self,
@@ -90,16 +101,27 @@ impl ReplyShape {
         result: Result<TransactionResult, CommandError>,
         may_resend: bool,
     ) {
-        let TransactionResult { position, replies } = match result {
-            Ok(result) => result,
-            Err(error) if may_resend => return writer.write_error(error),
-            Err(error) => return writer.write_error(error.prevent_resend()),
+        let TransactionResult { position, replies } = match (result, self.get_guard()) {
+            (Ok(result), _) => result,
+            (
+                Err(CommandError::ReadOnly(_)),
+                Some(ReplySlot::Guard {
+                    began_on_primary: true,
+                }),
+            ) => {
+                return writer.write_nil_array();
+            }
+            // node-redis would resend a transaction without its `WATCH`.
+            (Err(error), None) if may_resend => {
+                return writer.write_error(error);
+            }
+            (Err(error), _) => return writer.write_error(error.prevent_resend()),
         };
         // Inside the reply to `EXEC`, redis-py would return such an error as a value.
         let may_resend = may_resend && self.is_single();
         let guard_count = match self {
             Self::Exec { slots, .. } => {
-                slots.partition_point(|slot| matches!(slot, ReplySlot::Guard))
+                slots.partition_point(|slot| matches!(slot, ReplySlot::Guard { .. }))
             }
             _ => 0,
         };
@@ -161,7 +183,7 @@ impl ReplyShape {
                             write_next_reply(writer, *reports_position)
                         }
                         ReplySlot::Constant(reply) => writer.write_reply(reply),
-                        ReplySlot::Guard => {}
+                        ReplySlot::Guard { .. } => {}
                     }
                 }
             }
@@ -192,11 +214,12 @@ pub fn describe_unfitting_reply(reply_bytes: usize) -> String {
 }
 
 /// Replaces the large replies of a committed transaction by errors, and keeps those of its writes.
+/// `OOM` would tell the client that nothing was applied.
 pub fn discard_large_replies(result: &mut Result<TransactionResult, CommandError>) {
     for reply in result.iter_mut().flat_map(|result| &mut result.replies) {
         let reply_bytes = reply.count_bytes();
         if reply_bytes > MAX_WRITE_REPLY_BYTES {
-            *reply = Reply::Error(CommandError::OutOfMemory(format!(
+            *reply = Reply::Error(CommandError::Timeout(format!(
                 "{}; the writes of its transaction were applied",
                 describe_unfitting_reply(reply_bytes)
             )));

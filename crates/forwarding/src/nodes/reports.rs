@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
-use vecgraft_model::{HistoryPoint, Lineage, NodeStatus, Position, ServingState};
+use vecgraft_model::{HistoryPoint, HistoryRelation, Lineage, NodeStatus, Position, ServingState};
 use vecgraft_transport::{PeerConnection, Transport, TransportError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,6 +48,11 @@ impl NodeReport {
         self.status.state == ServingState::Serving
             && self.lineage.get_cluster_id() == lineage.get_cluster_id()
             && self.lineage.get_latest_nonce().is_some_and(is_on_history)
+            // A node that has yet to follow a force can apply an abandoned write before its next report.
+            && !matches!(
+                self.lineage.compare_history(Position(u64::MAX), lineage),
+                HistoryRelation::Superseded { .. }
+            )
     }
 
     pub(super) fn create_target(&self) -> Option<Target> {
@@ -60,6 +65,7 @@ impl NodeReport {
             role: self.status.role,
             leadership_nonce: self.lineage.get_latest_nonce()?,
             position: self.position,
+            has_all_vectors: self.status.has_all_vectors(),
             thread_count: self.thread_count.max(1),
             utilization: self.utilization,
             queue_delay: self.queue_delay,

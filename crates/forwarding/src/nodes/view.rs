@@ -20,6 +20,8 @@ const LIST_INTERVAL: Duration = Duration::from_millis(200);
 const VOTER_LIST_INTERVAL: Duration = Duration::from_millis(400);
 /// The list of a node without the current primary is incomplete, so such a node is asked last.
 const ISOLATED_LIST_INTERVAL: Duration = Duration::from_millis(600);
+/// A replica without a primary gets no reads beyond this lag, while the router has one. It exceeds an election.
+const MAX_CUT_OFF_LAG_MS: u64 = 5000;
 /// More than a history advances between two reports, and less than `FAILOVER FORCE` skips.
 const UNREPORTED_POSITION_COUNT: u64 = 1 << 19;
 
@@ -343,8 +345,20 @@ impl ClusterView {
                 .filter(|report| accepts_reads(report)),
         );
         let max_position = serving.iter().map(|report| report.position).max();
-        let is_current =
-            |report: &&NodeReport| report.status.is_ready || Some(report.position) == max_position;
+        let has_serving_primary =
+            primary.is_some_and(|node| accepts_reads(node) && node.status.is_ready);
+        let is_current = |&&NodeReport {
+                              ref status,
+                              position,
+                              ..
+                          }: &&NodeReport| match has_serving_primary {
+            // Replicas that reach only one another take themselves for ready at any lag.
+            true => {
+                status.is_ready
+                    && (status.primary_address.is_some() || status.lag_ms <= MAX_CUT_OFF_LAG_MS)
+            }
+            false => status.is_ready || Some(position) == max_position,
+        };
         Routes {
             read_targets: (serving.into_iter().filter(is_current))
                 .filter_map(NodeReport::create_target)

@@ -302,3 +302,20 @@ fn leave_an_old_disk_for_good_once_a_replica_reports_the_lost_writes() {
     record_reports(&mut view, &[primary, follower]);
     assert_eq!(format_routes(&view), ":");
 }
+
+#[test]
+fn use_no_cut_off_replica_beside_a_primary() {
+    let mut view = create_view();
+    let mut reports = [
+        ("a", NodeRole::Primary),
+        ("b", NodeRole::ReadReplica),
+        ("c", NodeRole::ReadReplica),
+    ]
+    .map(|(address, role)| create_report(address, role, &[FIRST], 5));
+    reports[1].status.is_ready = false;
+    (reports[2].status.primary_address, reports[2].status.lag_ms) = (None, 6000);
+    record_reports(&mut view, &reports);
+    assert_eq!(format_routes(&view), "a:a");
+    record_reports(&mut view, &reports[1..]);
+    assert_eq!(format_routes(&view), "bc:");
+}

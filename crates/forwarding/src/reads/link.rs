@@ -1,7 +1,9 @@
 //! The sending side of a link for reads. Its task runs on the event loop whose connections use it, so
 //! a batch crosses no thread, and the batches of one turn of the loop share one frame.
 
-use super::messages::{BatchId, BatchReply, HEARTBEAT_INTERVAL, ReadBatch, ReadMessage};
+use super::messages::{
+    BatchId, BatchReply, HEARTBEAT_INTERVAL, MAX_FRAME_BYTES, ReadBatch, ReadMessage,
+};
 use super::selection::{CostEstimator, SentBatch};
 use super::silence::SilenceDetector;
 use crate::link::{CLOSE_TIMEOUT, open_link};
@@ -234,30 +236,41 @@ impl SharedState {
     }
 
     async fn receive_replies(&self, mut reader: PeerReader) -> Result<Infallible, TransportError> {
+        let mut unyielded_bytes = 0;
         loop {
             let Packed::<Vec<(BatchId, BatchReply)>>(replies) = reader.receive().await?;
             reader.shrink_buffers();
-            let (state, now) = (&mut *self.state.lock(), Instant::now());
-            let silence = state.silence.as_mut().expect("the link is connected");
-            silence.record_input();
-            for (batch_id, reply) in replies {
-                state.estimator.record_position(reply.position);
-                state.estimator.record_queue_delay(reply.queue_delay, now);
-                if let Some((sent, waker)) = state.pending_batches.remove(&batch_id) {
-                    state.estimator.record_round_trip(now - sent.send_time, now);
-                    silence.record_round_trip(now - sent.send_time);
-                    // A quick refusal must not make an overloaded node look fast.
-                    let end_time = now + reply.get_refusal_cost();
-                    let answered_count = reply.outcomes.len();
-                    (state.estimator).finish_batch(
-                        sent,
-                        answered_count,
-                        reply.position_wait,
-                        end_time,
-                    );
-                    state.replies.insert(batch_id, reply);
-                    waker.wake();
-                }
+            unyielded_bytes += replies
+                .iter()
+                .map(|(_, reply)| reply.count_bytes())
+                .sum::<usize>();
+            self.deliver_replies(replies);
+            if unyielded_bytes >= MAX_FRAME_BYTES {
+                unyielded_bytes = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn deliver_replies(&self, replies: Vec<(BatchId, BatchReply)>) {
+        let (state, now) = (&mut *self.state.lock(), Instant::now());
+        let silence = state.silence.as_mut().expect("the link is connected");
+        silence.record_input();
+        for (batch_id, reply) in replies {
+            state.estimator.record_position(reply.position);
+            state.estimator.record_queue_delay(reply.queue_delay, now);
+            if reply.lacks_holder() {
+                state.estimator.record_missing_holder(now);
+            }
+            if let Some((sent, waker)) = state.pending_batches.remove(&batch_id) {
+                state.estimator.record_round_trip(now - sent.send_time, now);
+                silence.record_round_trip(now - sent.send_time);
+                // A quick refusal must not make an overloaded node look fast.
+                let end_time = now + reply.get_refusal_cost();
+                let answered_count = reply.outcomes.len();
+                (state.estimator).finish_batch(sent, answered_count, reply.position_wait, end_time);
+                state.replies.insert(batch_id, reply);
+                waker.wake();
             }
         }
     }

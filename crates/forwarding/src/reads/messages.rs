@@ -1,6 +1,6 @@
 //! Messages of a link for reads. Each frame is a list, and an empty list of replies is a heartbeat.
 
-use crate::{EncodedRequest, RequestOutcome};
+use crate::{EncodedRequest, EncodedResult, RequestOutcome};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +8,10 @@ use vecgraft_model::{CommandError, Position};
 
 /// A node that owes a reply sends a frame at least this often.
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A frame takes further replies up to this size. The sender has not reserved memory for them, so it reads
+/// the next frame only after its connections have taken those of a large one.
+pub(super) const MAX_FRAME_BYTES: usize = 1 << 20;
 
 pub(super) type BatchId = u64;
 
@@ -74,6 +78,20 @@ pub enum BatchEnd {
 }
 
 impl BatchReply {
+    pub(super) fn count_bytes(&self) -> usize {
+        (self
+            .outcomes
+            .iter()
+            .flatten()
+            .map(EncodedResult::count_bytes))
+        .sum()
+    }
+
+    /// Returns whether the node has waited in vain for the vectors of another.
+    pub(super) fn lacks_holder(&self) -> bool {
+        self.has_waited_for_data && matches!(self.end, BatchEnd::Refused(CommandError::Loading(_)))
+    }
+
     /// Returns the latency that the sender adds to its sample of this reply.
     pub(super) fn get_refusal_cost(&self) -> Duration {
         const REFUSAL_COST: Duration = Duration::from_millis(20);

@@ -2,7 +2,7 @@
 
 use super::link::{Attempt, AttemptState, ReadLink};
 use super::messages::{BatchEnd, BatchReply, ReadBatch};
-use super::retry::RetryPolicy;
+use super::retry::{PROHIBITIVE_COST, RetryPolicy};
 use super::selection::{CostEstimator, select_cheapest};
 use crate::{ConnectionPositions, NodeIdentity, Routes};
 use hashbrown::HashMap;
@@ -21,8 +21,10 @@ use vecgraft_transport::Transport;
 
 /// The wait after all nodes have been tried.
 const RETRY_DELAY: Duration = Duration::from_millis(10);
-/// Bounds the number of links that one large request can stall.
-const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 8;
+/// A batch of this size can itself make a link silent.
+const LARGE_BATCH_BYTES: usize = 1 << 20;
+/// Bounds the number of links that one large batch can stall.
+const MAX_STALLED_LINK_COUNT: usize = 8;
 /// A batch whose last attempt begins later has waited for data.
 const DATA_WAIT_THRESHOLD: Duration = Duration::from_millis(250);
 
@@ -93,7 +95,7 @@ impl LinkPool {
     ) -> Option<Arc<ReadLink>> {
         let now = Instant::now();
         let get_cost = |estimator: &CostEstimator| {
-            (estimator.estimate_wait(search_time, now) < max_wait)
+            (estimator.estimate_wait(search_time, now) < max_wait && !estimator.lacks_holder(now))
                 .then(|| estimator.estimate_cost(min_position, now))
         };
         self.select_link(get_cost, &[])
@@ -108,6 +110,16 @@ impl LinkPool {
         let candidates = (links.iter()).filter(|link| !excluded_nodes.contains(&link.identity));
         let costs = candidates.filter_map(|link| Some((link, link.inspect_estimator(&get_cost)??)));
         select_cheapest(costs, &mut rand::rng()).cloned()
+    }
+
+    /// A node that has left the routes is silent for another reason than `batch`.
+    fn may_add_attempt(&self, batch: &ReadBatch, silent_attempts: &[Attempt]) -> bool {
+        let request_sizes = batch.reads.iter().map(|read| read.request.count_bytes());
+        let is_target = |attempt: &&Attempt| {
+            (self.links.lock().iter()).any(|link| Arc::ptr_eq(link, &attempt.link))
+        };
+        silent_attempts.iter().filter(is_target).count() < MAX_STALLED_LINK_COUNT
+            || request_sizes.sum::<usize>() < LARGE_BATCH_BYTES
     }
 
     /// Sends `batch` to the cheapest node, and to the next one whenever those before are silent, lost,
@@ -127,7 +139,10 @@ impl LinkPool {
                 let behind_cost = policy.behind_cost
                     * u32::from(estimator.may_lack_position(min_position))
                     * (1 + u32::from(lagging_node == Some(estimator.target.identity)));
-                Some(estimator.estimate_cost(min_position, now) + behind_cost.as_secs_f32())
+                let may_lack_holder = estimator.lacks_holder(now)
+                    || (policy.needs_all_vectors && !estimator.target.has_all_vectors);
+                let added_cost = behind_cost + 2 * PROHIBITIVE_COST * u32::from(may_lack_holder);
+                Some(estimator.estimate_cost(min_position, now) + added_cost.as_secs_f32())
             };
             batch.routing_wait = now - start_time;
             let remaining_time = (batch.reads[0].timeout).map_or(Duration::MAX, |timeout| {
@@ -137,7 +152,7 @@ impl LinkPool {
                 return Ok(batch.create_expired_reply());
             }
             if !has_running_attempt
-                && attempts.len() < MAX_CONCURRENT_ATTEMPT_COUNT
+                && self.may_add_attempt(&batch, &attempts)
                 && let Some(link) = self.select_link(get_cost, &tried_nodes)
             {
                 batch.position_timeout = policy.position_timeout.min(remaining_time);

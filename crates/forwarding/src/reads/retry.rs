@@ -8,10 +8,12 @@ use vecgraft_model::{CommandError, Position};
 
 /// The longest search for a node that can answer. It is below the 5 s socket timeout of redis-py.
 const ROUTING_TIMEOUT: Duration = Duration::from_secs(3);
+/// What is at least left of it after a node has waited in vain for a holder.
+const FALLBACK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The wait for a position doubles up to this with each node that is behind.
 const MAX_POSITION_TIMEOUT: Duration = Duration::from_millis(320);
-/// Exceeds the cost of any node that has the position.
-const PROHIBITIVE_COST: Duration = Duration::from_secs(3600);
+/// Exceeds the cost of any node that has the position and the vectors.
+pub(super) const PROHIBITIVE_COST: Duration = Duration::from_secs(3600);
 /// Bounds the number of nodes that one read can crash.
 const MAX_LOST_ATTEMPT_COUNT: usize = 8;
 /// A further node would be overloaded too, and each attempt adds to the load.
@@ -27,6 +29,8 @@ pub(super) struct RetryPolicy {
     pub position_timeout: Duration,
     /// Is added to the cost of each node that may lack `min_position`.
     pub behind_cost: Duration,
+    /// A node has reached no holder, so others without all vectors may not either.
+    pub needs_all_vectors: bool,
     lost_count: usize,
     overload_count: usize,
     last_error: Option<CommandError>,
@@ -39,6 +43,7 @@ impl RetryPolicy {
             timeout: ROUTING_TIMEOUT + compute_size_allowance(max_reply_bytes),
             position_timeout,
             behind_cost: Duration::ZERO,
+            needs_all_vectors: false,
             lost_count: 0,
             overload_count: 0,
             last_error: None,
@@ -46,6 +51,9 @@ impl RetryPolicy {
     }
 
     pub fn handle_reply(&mut self, reply: BatchReply, elapsed: Duration) -> RetryDecision {
+        if reply.lacks_holder() && !std::mem::replace(&mut self.needs_all_vectors, true) {
+            self.timeout = self.timeout.max(elapsed + FALLBACK_TIMEOUT);
+        }
         self.last_error = Some(match reply.end {
             BatchEnd::Behind if reply.outcomes.is_empty() => {
                 self.position_timeout = (2 * self.position_timeout).min(MAX_POSITION_TIMEOUT);

@@ -22,6 +22,8 @@ const HALF_LIFE: Duration = Duration::from_millis(100);
 const MIN_LATENCY: Duration = Duration::from_micros(100);
 /// Nodes with similar queues thus spend no time on forwarding to one another.
 const REPORTED_WAIT_FACTOR: u32 = 2;
+/// A node that has reached no holder is the last choice for this long. Each try delays a read by seconds.
+const HOLDER_BACKOFF: Duration = Duration::from_secs(10);
 const SPARE_UTILIZATION: f32 = 0.9;
 const ROUND_TRIP_HALF_LIFE: Duration = Duration::from_millis(250);
 
@@ -63,6 +65,7 @@ pub(super) struct CostEstimator {
     round_trip: Duration,
     /// When the last of those ended.
     round_trip_time: Instant,
+    holder_retry_time: Option<Instant>,
 }
 
 /// Returns what is added to the cost of a read on a node with `role`.
@@ -97,6 +100,7 @@ impl CostEstimator {
             queue_delay_time: now,
             round_trip: CLOSE_TIMEOUT,
             round_trip_time: now,
+            holder_retry_time: None,
         }
     }
 
@@ -135,6 +139,14 @@ impl CostEstimator {
             .max(search_time * queue_length)
             .saturating_add(self.round_trip.mul_f32(round_trip_weight))
             .saturating_add(get_role_cost(self.target.role))
+    }
+
+    pub fn record_missing_holder(&mut self, now: Instant) {
+        self.holder_retry_time = Some(now + HOLDER_BACKOFF);
+    }
+
+    pub fn lacks_holder(&self, now: Instant) -> bool {
+        !self.target.has_all_vectors && Some(now) < self.holder_retry_time
     }
 
     pub fn record_position(&mut self, position: Position) {

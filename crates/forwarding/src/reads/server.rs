@@ -1,8 +1,11 @@
 //! The receiving side of a link for reads.
 
-use super::messages::{BatchId, BatchReply, HEARTBEAT_INTERVAL, ReadBatch, ReadMessage};
+use super::messages::{
+    BatchId, BatchReply, HEARTBEAT_INTERVAL, MAX_FRAME_BYTES, ReadBatch, ReadMessage,
+};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use tokio::sync::Notify;
@@ -13,11 +16,15 @@ use vecgraft_transport::{Packed, PeerConnection, TransportError};
 
 use crate::link::CLOSE_TIMEOUT;
 
+/// No batch starts while a link has this many unsent replies.
+const MAX_OUTBOX_BYTES: usize = 4 * MAX_FRAME_BYTES;
+
 pub trait ReadHost {
     /// Accounts for the memory of a reply until it has been sent.
     type Charge: Send;
 
-    /// Executes `batch` in a task that ends with [`ReplySender::send_reply`], unless it is aborted.
+    /// Executes `batch` in a task that begins with [`ReplySender::wait_for_capacity`], and ends with
+    /// [`ReplySender::send_reply`] unless it is aborted.
     fn spawn_batch(&self, batch: ReadBatch, sender: ReplySender<Self::Charge>) -> JoinHandle<()>;
 }
 
@@ -26,16 +33,53 @@ pub struct ReplySender<Charge> {
     batch_id: BatchId,
 }
 
-type ChargedReplies<Charge> = (Vec<(BatchId, BatchReply)>, Vec<Charge>);
+type ChargedReply<Charge> = (BatchId, BatchReply, Charge);
 
 struct Outbox<Charge> {
-    replies: Mutex<ChargedReplies<Charge>>,
+    /// The replies with their charges, and the sum of their sizes.
+    replies: Mutex<(VecDeque<ChargedReply<Charge>>, usize)>,
     frame_due: Notify,
+    capacity_freed: Notify,
+}
+
+impl<Charge> Outbox<Charge> {
+    fn has_capacity(&self) -> bool {
+        self.replies.lock().1 < MAX_OUTBOX_BYTES
+    }
+
+    /// Moves the oldest replies to `frame`, and their charges to `charges`.
+    fn fill_frame(&self, frame: &mut Vec<(BatchId, BatchReply)>, charges: &mut Vec<Charge>) {
+        let ((replies, byte_count), mut frame_bytes) = (&mut *self.replies.lock(), 0);
+        while frame_bytes < MAX_FRAME_BYTES
+            && let Some((batch_id, reply, charge)) = replies.pop_front()
+        {
+            frame_bytes += reply.count_bytes();
+            frame.push((batch_id, reply));
+            charges.push(charge);
+        }
+        *byte_count -= frame_bytes;
+        if !replies.is_empty() {
+            self.frame_due.notify_one();
+        }
+        self.capacity_freed.notify_one();
+    }
 }
 
 impl<Charge> ReplySender<Charge> {
+    pub async fn wait_for_capacity(&self) {
+        while !self.outbox.has_capacity() {
+            self.outbox.capacity_freed.notified().await;
+            if self.outbox.has_capacity() {
+                // The next waiter checks again after this task has begun its batch.
+                return self.outbox.capacity_freed.notify_one();
+            }
+        }
+    }
+
     pub fn send_reply(self, reply: BatchReply, charge: Charge) {
-        (self.outbox.replies.lock()).extend([((self.batch_id, reply), charge)]);
+        let (replies, byte_count) = &mut *self.outbox.replies.lock();
+        *byte_count += reply.count_bytes();
+        replies.push_back((self.batch_id, reply, charge));
         self.outbox.frame_due.notify_one();
     }
 }
@@ -49,6 +93,7 @@ pub async fn serve_reads(
     let outbox = Arc::new(Outbox {
         replies: Mutex::default(),
         frame_due: Notify::new(),
+        capacity_freed: Notify::new(),
     });
     let tasks = Mutex::new(HashMap::<BatchId, AbortOnDropHandle<()>>::new());
     let became_active = Notify::new();
@@ -72,19 +117,19 @@ pub async fn serve_reads(
         }
     };
     let send_replies = async {
-        let mut frame = ChargedReplies::default();
+        let (mut frame, mut charges) = (Vec::new(), Vec::new());
         loop {
             outbox.frame_due.notified().await;
-            std::mem::swap(&mut frame, &mut outbox.replies.lock());
-            for (batch_id, _) in &frame.0 {
+            outbox.fill_frame(&mut frame, &mut charges);
+            for (batch_id, _) in &frame {
                 tasks.lock().remove(batch_id);
             }
             writer
-                .send_unless_idle(&Packed(&frame.0), CLOSE_TIMEOUT)
+                .send_unless_idle(&Packed(&frame), CLOSE_TIMEOUT)
                 .await?;
             writer.shrink_buffers();
-            frame.0.clear();
-            frame.1.clear();
+            frame.clear();
+            charges.clear();
         }
     };
     let send_heartbeats = async {

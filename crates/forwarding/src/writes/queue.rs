@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use vecgraft_model::{CommandError, Position};
 
-/// The longest wait for a primary that accepts writes, from a write's arrival.
-pub(super) const PRIMARY_TIMEOUT: Duration = Duration::from_secs(4);
+/// The longest wait for a primary that accepts writes, from a write's arrival or the last applied write.
+const PRIMARY_TIMEOUT: Duration = Duration::from_secs(4);
 /// A write that has waited for a primary gets some reply within this time. After 5 s redis-py would
 /// send it again.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(4500);
@@ -60,6 +60,10 @@ pub(super) struct WriteQueue<Client> {
     validity_factor: u32,
     /// The last time at which no primary accepted writes.
     outage_time: Option<Instant>,
+    /// A write has been applied since the last call of `expire_writes`.
+    has_progress: bool,
+    /// About when a write was last applied. Those behind it waited for their turn, and not for a primary.
+    progress_time: Option<Instant>,
     /// The primary's reason, if it has caused the current outage.
     refusal: Option<CommandError>,
 }
@@ -76,6 +80,8 @@ impl<Client: WriteClient> WriteQueue<Client> {
             has_round_in_flight: false,
             validity_factor: 1,
             outage_time: None,
+            has_progress: false,
+            progress_time: None,
             refusal: None,
         }
     }
@@ -210,7 +216,7 @@ impl<Client: WriteClient> WriteQueue<Client> {
             }
             outcome => {
                 self.fail_refused_writes();
-                self.refusal = None;
+                (self.refusal, self.has_progress) = (None, true);
                 if let (Ok(result), Some(client)) = (&outcome, &write.client) {
                     client.record_write(result.position, abandoned);
                 }
@@ -250,9 +256,13 @@ impl<Client: WriteClient> WriteQueue<Client> {
     /// Answers the writes that an outage has delayed for too long. A write that only waits for a slow
     /// primary has no timeout, like one that was sent there directly.
     pub fn expire_writes(&mut self, now: Instant) {
-        let outage_time = self.outage_time;
+        if std::mem::take(&mut self.has_progress) {
+            self.progress_time = Some(now);
+        }
+        let (outage_time, progress_time) = (self.outage_time, self.progress_time);
         let has_expired = |write: &RelayedWrite<Client>, timeout| {
-            Some(write.arrival_time) <= outage_time && now >= write.arrival_time + timeout
+            let start_time = find_wait_start(write.arrival_time, progress_time);
+            Some(start_time) <= outage_time && now >= start_time + timeout
         };
         let confirmed = self.confirmed.iter_mut().map(|(write, _)| write);
         for write in self.submitted.iter_mut().chain(confirmed) {
@@ -274,6 +284,11 @@ impl<Client: WriteClient> WriteQueue<Client> {
             .sum();
     }
 
+    /// Returns whether a write that arrived at `arrival_time`, and is not in the queue, has timed out.
+    pub fn has_lacked_primary(&self, arrival_time: Instant, now: Instant) -> bool {
+        now >= find_wait_start(arrival_time, self.progress_time) + PRIMARY_TIMEOUT
+    }
+
     pub fn describe_outage(&self) -> CommandError {
         match &self.refusal {
             Some(error @ CommandError::NoReplicas(_)) => error.clone(),
@@ -283,6 +298,10 @@ impl<Client: WriteClient> WriteQueue<Client> {
             ),
         }
     }
+}
+
+fn find_wait_start(arrival_time: Instant, progress_time: Option<Instant>) -> Instant {
+    progress_time.map_or(arrival_time, |time| time.max(arrival_time))
 }
 
 fn describe_unknown_outcome() -> CommandError {

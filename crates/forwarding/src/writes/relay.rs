@@ -1,7 +1,7 @@
 //! Keeps a router's link to the primary, and drives its queue of writes.
 
 use super::messages::WriteReply;
-use super::queue::{PRIMARY_TIMEOUT, RelayedWrite, WriteClient, WriteQueue};
+use super::queue::{RelayedWrite, WriteClient, WriteQueue};
 use crate::link::{IDLE_TIMEOUT, compute_size_allowance, open_link};
 use crate::{
     AbandonedPositions, ClusterView, ClusterWatcher, LinkError, LinkKind, Routes, Target,
@@ -53,7 +53,12 @@ impl<Client: WriteClient> WriteRelay<Client> {
             if self.queue.lock().has_capacity() {
                 return Ok(());
             }
-            if !self.is_connected() && arrival_time.elapsed() > PRIMARY_TIMEOUT {
+            if !self.is_connected()
+                && self
+                    .queue
+                    .lock()
+                    .has_lacked_primary(arrival_time, Instant::now())
+            {
                 return Err(self.queue.lock().describe_outage());
             }
             capacity_freed.await;
@@ -148,9 +153,12 @@ impl<Client: WriteClient> WriteRelay<Client> {
         };
         let send_rounds = async {
             loop {
+                // The routes follow the view only after `MIN_PUBLICATION_INTERVAL`.
+                let nonce = self.cluster.lock_view().get_lineage().get_latest_nonce();
+                let is_current = self.is_connected() && nonce == Some(primary.leadership_nonce);
                 let round = {
                     let mut queue = self.queue.lock();
-                    match self.is_connected() && !queue.has_refused_writes() {
+                    match is_current && !queue.has_refused_writes() {
                         true => queue.start_round(round_trip, Instant::now()),
                         false if queue.is_settled() => return Ok(()),
                         false => None,

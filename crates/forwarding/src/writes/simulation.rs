@@ -328,3 +328,20 @@ fn withdraw_a_write_of_a_closed_client_that_was_sent_before_a_failover_and_read_
     world.run_rounds(4);
     assert!(world.applied_writes.is_empty());
 }
+
+#[test]
+fn keep_a_write_that_has_queued_behind_applied_ones_through_a_failover() {
+    let mut world = World::new();
+    world.submit_write();
+    world.run_rounds(1);
+    world.run_router();
+    let client = world.submit_write();
+    world.advance_time(2500);
+    world.run_primary();
+    world.run_router();
+    world.advance_time(1);
+    world.advance_time(2500);
+    world.end_link();
+    world.run_rounds(4);
+    assert!(matches!(client.take().outcome, Some(Ok(_))));
+}

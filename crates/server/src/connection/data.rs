@@ -29,10 +29,13 @@ impl<B: Backend> Connection<B> {
         });
         let shape = match &read {
             ReadCommand::Watch { keys } => match self.watches.add_keys(keys) {
-                Ok(result) => ReplyShape::Watch {
-                    reports_position,
-                    result,
-                },
+                Ok(result) => {
+                    self.watches.began_on_primary |= B::is_accepting_writes(&self.server);
+                    ReplyShape::Watch {
+                        reports_position,
+                        result,
+                    }
+                }
                 Err(error) => {
                     self.flush_reads().await?;
                     self.write_reply(&vecgraft_model::Reply::Error(error));

@@ -229,6 +229,7 @@ impl<B: Backend> Connection<B> {
             self.execute_request().await?;
             self.is_request_unanswered = false;
             self.channel.machine.finish_request();
+            self.channel.machine.set_watching(self.watches.is_active());
             self.charge_session_state(0);
             self.channel.wait_for_reply_capacity().await?;
             let turn_start = slice_start.max(self.channel.resume_time);

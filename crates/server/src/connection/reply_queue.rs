@@ -135,7 +135,7 @@ impl<Write: PendingWrite> ReplyQueue<Write> {
     pub fn encode_oldest_write(
         &mut self,
         is_reserved: bool,
-        report_result: impl FnOnce(Result<(), &CommandError>) -> bool,
+        report_result: impl FnOnce(Result<(), &CommandError>, &ReplyShape) -> bool,
     ) -> Instant {
         let (mut result, reservation_bytes) =
             self.unencoded_result.take().expect("a write has finished");
@@ -144,7 +144,7 @@ impl<Write: PendingWrite> ReplyQueue<Write> {
             true => allocate_reply(self.output.get_last_chunk(), reservation_bytes),
             false => discard_large_replies(&mut result),
         }
-        let may_resend = report_result(result.as_ref().map(drop));
+        let may_resend = report_result(result.as_ref().map(drop), &finished.shape);
         if let Ok(result) = &result {
             self.last_write_position = self.last_write_position.max(result.position);
         }

@@ -2,10 +2,12 @@
 
 use super::Connection;
 use crate::backend::Backend;
-use crate::sentinel::SentinelEvent;
+use crate::sentinel::{SWITCH_CHANNEL, SentinelEvent};
 use bytes::Bytes;
 use std::collections::BTreeSet;
+use std::time::Duration;
 use tokio::sync::broadcast;
+use tokio::time::{Instant, sleep_until};
 use vecgraft_model::{Reply, matches_glob};
 use vecgraft_protocol::{ReplyWriter, RespVersion, build_text};
 
@@ -13,11 +15,18 @@ use vecgraft_protocol::{ReplyWriter, RespVersion, build_text};
 const MAX_SUBSCRIPTION_COUNT: usize = 128;
 /// Far above the length of any Sentinel channel.
 const MAX_NAME_BYTES: usize = 256;
+/// The failover detector of ioredis 5 and iovalkey ends its client for good if `SWITCH_CHANNEL` interrupts a
+/// discovery. A client whose connection has closed repeats that every second, so it has ended by this time.
+const DETECTOR_DELAY: Duration = Duration::from_millis(1500);
 
 pub struct Subscriptions {
     events: broadcast::Receiver<SentinelEvent>,
     /// Pairs of (is a pattern, name).
     entries: BTreeSet<(bool, Bytes)>,
+    /// The client has not named itself as a library without such a detector.
+    may_be_ioredis: bool,
+    /// An event, and when it is due.
+    delayed_event: Option<(SentinelEvent, Instant)>,
 }
 
 impl Subscriptions {
@@ -26,15 +35,26 @@ impl Subscriptions {
         self.entries.len() * (size_of::<(bool, Bytes)>() + MAX_NAME_BYTES)
     }
 
-    /// Skips the events that a slow connection has missed.
+    /// Skips the events that a slow connection has missed. It is cancel safe.
     pub async fn receive_event(&mut self) -> SentinelEvent {
         loop {
+            if let Some((_, due_time)) = self.delayed_event {
+                sleep_until(due_time).await;
+                return self.delayed_event.take().expect("it was matched").0;
+            }
             match self.events.recv().await {
+                Ok(event) if event.channel == SWITCH_CHANNEL && self.is_failover_detector() => {
+                    self.delayed_event = Some((event, Instant::now() + DETECTOR_DELAY));
+                }
                 Ok(event) => return event,
                 Err(broadcast::error::RecvError::Lagged(_)) => {}
                 Err(broadcast::error::RecvError::Closed) => std::future::pending().await,
             }
         }
+    }
+
+    fn is_failover_detector(&self) -> bool {
+        self.may_be_ioredis && self.entries.iter().all(|(_, name)| name == SWITCH_CHANNEL)
     }
 
     pub fn write_event(&self, event: &SentinelEvent, writer: &mut ReplyWriter) {
@@ -72,7 +92,13 @@ impl<B: Backend> Connection<B> {
                 "subscriptions exceed the limit of {MAX_SUBSCRIPTION_COUNT} names of {MAX_NAME_BYTES} bytes"
             ));
         }
+        let library_name = self.channel.get_client().labels.lock().library_name.clone();
         let subscriptions = self.subscriptions.get_or_insert_with(|| Subscriptions {
+            may_be_ioredis: library_name.is_empty()
+                || ["ioredis", "iovalkey"]
+                    .iter()
+                    .any(|name| library_name.starts_with(name)),
+            delayed_event: None,
             events: B::subscribe_to_events(&self.server),
             entries: BTreeSet::new(),
         });

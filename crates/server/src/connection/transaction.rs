@@ -200,12 +200,16 @@ impl<B: Backend> Connection<B> {
             self.channel.replies.get_writer().write_error(message);
             return Ok(());
         }
+        let began_on_primary = watches.began_on_primary;
         let Some(guards) = watches.into_guards() else {
             self.channel.replies.get_writer().write_nil_array();
             return Ok(());
         };
         let (guards, encoded_guards): (Vec<_>, Vec<_>) = guards.into_iter().unzip();
-        slots.splice(..0, guards.iter().map(|_| ReplySlot::Guard));
+        slots.splice(
+            ..0,
+            guards.iter().map(|_| ReplySlot::Guard { began_on_primary }),
+        );
         commands.splice(..0, guards);
         encoded.insert_many(0, encoded_guards);
         let shape = ReplyShape::Exec {

@@ -19,6 +19,8 @@ pub(super) struct Watches {
     key_bytes: usize,
     /// Set once a `WATCH` was refused.
     has_failed: bool,
+    /// The node accepted writes at any `WATCH`.
+    pub began_on_primary: bool,
 }
 
 impl Watches {
@@ -45,6 +47,10 @@ impl Watches {
         );
         self.commands.push((keys.collect(), Arc::clone(&result)));
         Ok(result)
+    }
+
+    pub fn is_active(&self) -> bool {
+        !self.commands.is_empty() || self.has_failed
     }
 
     pub fn get_memory_bytes(&self) -> usize {

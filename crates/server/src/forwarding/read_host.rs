@@ -63,6 +63,7 @@ impl ReadHost for LinkReader {
         self.server.event_loops[loop_index]
             .runtime
             .spawn(async move {
+                sender.wait_for_capacity().await;
                 // An error has set the end of the reply.
                 let _ = requester.execute_batch(&server, &batch).await;
                 drop(received_reads);
@@ -243,10 +244,13 @@ impl Requester for BatchRequester {
     }
 
     fn write_result(&mut self, _: &ReplyShape, result: Result<TransactionResult, CommandError>) {
-        // A search of a replica that reaches no holder.
-        let result = result.and_then(|result| match &result.replies[..] {
-            [Reply::Error(error @ CommandError::Loading(_))] => Err(error.clone()),
-            _ => Ok(result),
+        // A read of a replica that reaches no holder.
+        let result = result.and_then(|result| {
+            result.replies.iter().try_for_each(|reply| match reply {
+                Reply::Error(error @ CommandError::Loading(_)) => Err(error.clone()),
+                _ => Ok(()),
+            })?;
+            Ok(result)
         });
         match result {
             Ok(result) => self.push_result(encode_result(result, self.version)),

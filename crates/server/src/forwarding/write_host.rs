@@ -1,7 +1,7 @@
 //! Submits the writes of a router through the same gate and conflict check as those of clients.
 
 use super::encoding::{encode_result, get_resp_version, parse_command};
-use crate::reply_shape::{count_reply_bytes, discard_large_replies};
+use crate::requester::has_reads;
 use crate::server::Server;
 use crate::write_gate::WritePermit;
 use crate::write_order::WriteScope;
@@ -13,7 +13,7 @@ use vecgraft_cluster::PendingWrite;
 use vecgraft_forwarding::{
     ConflictCheck, EncodedRequest, RequestOutcome, WriteHost, WriteLinkRequest,
 };
-use vecgraft_model::{CommandError, DataCommand, Transaction};
+use vecgraft_model::{CommandError, DataCommand, Transaction, WriteCommand};
 use vecgraft_protocol::RespVersion;
 
 /// No client's id has this bit.
@@ -35,7 +35,8 @@ pub(super) struct ParsedWrite {
 pub(super) struct PendingLinkWrite {
     write: PendingWrite,
     version: RespVersion,
-    max_reply_bytes: usize,
+    /// Those of the router's request.
+    command_count: usize,
 }
 
 impl<'a> LinkWriter<'a> {
@@ -47,16 +48,12 @@ impl<'a> LinkWriter<'a> {
         }
     }
 
-    fn wrap_write(&self, write: PendingWrite, version: RespVersion) -> PendingLinkWrite {
-        PendingLinkWrite {
-            write,
-            version,
-            max_reply_bytes: self.request.max_reply_bytes,
-        }
-    }
-
     fn refuse_write(&self, error: CommandError) -> PendingLinkWrite {
-        self.wrap_write(PendingWrite::from_error(error), RespVersion::Resp2)
+        PendingLinkWrite {
+            write: PendingWrite::from_error(error),
+            version: RespVersion::Resp2,
+            command_count: 0,
+        }
     }
 }
 
@@ -90,7 +87,7 @@ impl WriteHost for LinkWriter<'_> {
     ) -> PendingLinkWrite {
         let accepts_writes = self.server.node.is_leading(self.request.leadership_nonce)
             && !self.server.forwarding.write_server.is_closing();
-        let write = match write {
+        let mut write = match write {
             Ok(write) if accepts_writes => write,
             Ok(_) => {
                 return self
@@ -98,6 +95,11 @@ impl WriteHost for LinkWriter<'_> {
             }
             Err(error) => return self.refuse_write(error),
         };
+        let command_count = write.transaction.len();
+        if has_reads(&write.transaction) {
+            let max_bytes = self.request.max_reply_bytes;
+            (write.transaction).push(DataCommand::Write(WriteCommand::LimitReplies { max_bytes }));
+        }
         let mut recent_writes = self.server.recent_writes.lock();
         if let Some(check) = check
             && (recent_writes.has_conflict(scope, self.writer_id, check.conflict_start)
@@ -110,8 +112,11 @@ impl WriteHost for LinkWriter<'_> {
             ));
         }
         recent_writes.record_write(scope, self.writer_id, Instant::now());
-        let pending = self.server.node.submit(write.transaction, write.byte_count);
-        self.wrap_write(pending, write.version)
+        PendingLinkWrite {
+            write: self.server.node.submit(write.transaction, write.byte_count),
+            version: write.version,
+            command_count,
+        }
     }
 
     fn finish_submissions(&self) {
@@ -127,10 +132,10 @@ impl Future for PendingLinkWrite {
     type Output = RequestOutcome;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<RequestOutcome> {
-        let mut result = ready!(self.write.poll_unpin(context));
-        if result.as_ref().map_or(0, count_reply_bytes) > self.max_reply_bytes {
-            discard_large_replies(&mut result);
-        }
-        Poll::Ready(result.map(|result| encode_result(result, self.version)))
+        let result = ready!(self.write.poll_unpin(context));
+        Poll::Ready(result.map(|mut result| {
+            result.replies.truncate(self.command_count);
+            encode_result(result, self.version)
+        }))
     }
 }

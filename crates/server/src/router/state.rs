@@ -58,7 +58,11 @@ pub fn start_router_tasks(server: Arc<Server<Router>>) -> io::Result<()> {
     tokio::spawn(cluster.clone().watch_cluster(transport.clone()));
     tokio::spawn(mark_accept_queue(server.clone()));
     WRITE_RELAY.spawn_task(async move {
-        let (router, max_reply_bytes) = (&server.node, server.settings.max_client_memory_bytes);
+        // The connection's other buffers need the rest.
+        let (router, max_reply_bytes) = (
+            &server.node,
+            server.settings.max_client_memory_bytes / 16 * 15,
+        );
         router
             .writes
             .relay_writes(&router.transport, max_reply_bytes)

@@ -11,6 +11,7 @@ use tokio::sync::broadcast;
 use vecgraft_model::NodeAddress;
 use vecgraft_transport::split_address;
 
+pub const SWITCH_CHANNEL: &str = "+switch-master";
 /// The most by which an event follows its change: small against an election.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Holds the events of many replicas that change state together.
@@ -71,9 +72,9 @@ impl SentinelView {
             format!("{host} {port}")
         };
         let primary = format_address(next.primary.as_deref());
-        let format_replica = |address: &NodeAddress| {
+        let format_node = |kind, address: &NodeAddress| {
             format!(
-                "slave {address} {} @ {SERVICE_NAME} {primary}",
+                "{kind} {address} {} @ {SERVICE_NAME} {primary}",
                 format_address(Some(address))
             )
         };
@@ -83,7 +84,7 @@ impl SentinelView {
             let first_leader = first_leader.filter(|_| self.first_leader != next.primary);
             let old_primary = format_address(self.primary.as_deref().or(first_leader));
             events.push((
-                "+switch-master",
+                SWITCH_CHANNEL,
                 format!("{SERVICE_NAME} {old_primary} {primary}"),
             ));
             // node-redis subscribes to a pattern that cannot match +switch-master.
@@ -92,13 +93,25 @@ impl SentinelView {
         events.extend(
             next.ready_replicas
                 .difference(&self.ready_replicas)
-                .map(|a| ("+slave", format_replica(a))),
+                .map(|a| ("+slave", format_node("slave", a))),
         );
         events.extend(
             self.ready_replicas
                 .difference(&next.ready_replicas)
-                .map(|a| ("+sdown", format_replica(a))),
+                .map(|a| ("+sdown", format_node("slave", a))),
         );
+        // Only these make Lettuce connect to a Sentinel that was down when it started.
+        for (address, _) in next
+            .other_voters
+            .iter()
+            .filter(|(_, is_reachable)| **is_reachable)
+        {
+            match self.other_voters.get(address) {
+                Some(true) => {}
+                Some(false) => events.push(("-sdown", format_node("sentinel", address))),
+                None => events.push(("+sentinel", format_node("sentinel", address))),
+            }
+        }
         events
             .into_iter()
             .map(|(channel, message)| SentinelEvent { channel, message })
@@ -128,6 +141,31 @@ mod tests {
             let events = before.list_events(&create_topology("b:2", "c:3"));
             assert_eq!(events[0].message, expected);
         }
+    }
+
+    #[test]
+    fn announce_a_voter_that_joins_or_returns() {
+        let create_voters = |voters: &[(&str, bool)]| SentinelView {
+            other_voters: voters
+                .iter()
+                .map(|&(address, is_reachable)| (address.into(), is_reachable))
+                .collect(),
+            ..create_topology("a:1", "b:2")
+        };
+        let after = create_voters(&[("b:2", true), ("c:3", true), ("d:4", true), ("e:5", false)]);
+        let events = create_voters(&[("b:2", true), ("c:3", false)]).list_events(&after);
+        let lines = Vec::from_iter(
+            events
+                .iter()
+                .map(|event| format!("{} {}", event.channel, event.message)),
+        );
+        assert_eq!(
+            lines,
+            [
+                "-sdown sentinel c:3 c 3 @ vecgraft a 1",
+                "+sentinel sentinel d:4 d 4 @ vecgraft a 1"
+            ]
+        );
     }
 
     #[test]

@@ -8,7 +8,9 @@ mod events;
 pub use demotion::{
     Demotion, check_demotion, has_other_primary, is_writing_to_former_primary, record_role_reply,
 };
-pub use events::{SentinelEvent, SentinelEvents, publish_events, subscribe_to_events};
+pub use events::{
+    SWITCH_CHANNEL, SentinelEvent, SentinelEvents, publish_events, subscribe_to_events,
+};
 
 use crate::server::Server;
 use std::collections::{BTreeMap, BTreeSet};

@@ -371,6 +371,7 @@ impl<B: Backend> Channel<B> {
 fn read_budget(clients: &ClientRegistry) -> Budget {
     Budget {
         has_read_ahead_capacity: clients.has_read_ahead_capacity(),
+        has_pipeline_capacity: clients.has_pipeline_capacity(),
         is_low: clients.is_budget_low(),
         is_nearly_full: clients.is_budget_nearly_full(),
     }

@@ -188,10 +188,18 @@ impl<B: Backend> Channel<B> {
                     Poll::Pending => break,
                 },
             };
-            let submit_time = self.replies.encode_oldest_write(is_reserved, |result| {
-                self.machine.handle_event(Event::WriteFinished(result), now);
-                self.machine.may_provoke_resend()
-            });
+            let submit_time = self
+                .replies
+                .encode_oldest_write(is_reserved, |result, shape| {
+                    if result.is_err_and(CommandError::provokes_resend)
+                        && shape.get_guard().is_some()
+                    {
+                        // The reply is no `READONLY`, so only a close makes the client look for the primary.
+                        self.registration.client.request_drain();
+                    }
+                    self.machine.handle_event(Event::WriteFinished(result), now);
+                    self.machine.may_provoke_resend()
+                });
             let event_loop = &self.server.event_loops[self.loop_index];
             event_loop.latencies[CommandKind::Write as usize].record_latency(now - submit_time);
             let commands = std::mem::take(&mut self.replies.first_write);

@@ -103,6 +103,7 @@ pub struct Buffers {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Budget {
     pub has_read_ahead_capacity: bool,
+    pub has_pipeline_capacity: bool,
     pub is_low: bool,
     pub is_nearly_full: bool,
 }

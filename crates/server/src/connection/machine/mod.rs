@@ -8,6 +8,7 @@
 //! |---|---|---|
 //! | `READONLY` or `LOADING` | No pipeline has both such an error and an applied write | `pipeline` |
 //! | A close | A handover or a drain falls between pipelines | `pipeline` |
+//! | A close, without its `WATCH` | A drain waits for the `EXEC` | this one |
 //! | A close or a reset | An evicted or closing connection delivers its replies first | `closing` |
 //! | A timeout for sending | A waiting connection reads ahead | `flow_control` |
 //! | A timeout for a reply | The first copy is not started late | `late_writes` |
@@ -32,7 +33,7 @@ use arrival_times::ArrivalTimes;
 use closing::Closing;
 use flow_control::FlowControl;
 use late_writes::LateWriteCheck;
-use pipeline::Pipeline;
+use pipeline::{DRAIN_TIMEOUT, Pipeline};
 use shortage::Shortage;
 use std::time::{Duration, Instant};
 use vecgraft_model::CommandError;
@@ -45,6 +46,8 @@ const CONTENDED_READ_TIMEOUT: Duration = Duration::from_millis(250);
 const BLOCKED_COMMAND_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same for a running read that delays no other.
 const RUNNING_READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a drain waits for the end of a `WATCH`, unless the process shuts down.
+const WATCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct MachineConfig {
     pub client_id: u64,
@@ -69,6 +72,10 @@ pub struct ConnectionMachine {
     last_acknowledgement_time: Option<Instant>,
     /// When the current request first waited in a way that the end of the input cancels.
     request_wait_start: Option<Instant>,
+    /// The connection has watched keys. ioredis would send its transaction without them after a close.
+    is_watching: bool,
+    /// When a drain stops waiting for the end of a `WATCH`, and whether that time has passed.
+    watch_deadline: Option<(Instant, bool)>,
 }
 
 impl ConnectionMachine {
@@ -90,6 +97,8 @@ impl ConnectionMachine {
             shortage: Shortage::default(),
             last_acknowledgement_time: None,
             request_wait_start: None,
+            is_watching: false,
+            watch_deadline: None,
         }
     }
 
@@ -112,6 +121,7 @@ impl ConnectionMachine {
             Event::SocketEmpty {
                 has_unexecuted_input,
             } => {
+                self.flow.record_empty_socket(has_unexecuted_input);
                 self.late_writes
                     .record_empty_socket(has_unexecuted_input, now);
             }
@@ -168,6 +178,7 @@ impl ConnectionMachine {
         {
             return Err(CloseReason::AuthenticationTimeout(AUTHENTICATION_TIMEOUT));
         }
+        let watch_deadline = self.check_watch(status, now);
         let has_written = self.has_written(&status.buffers);
         let output_deadline = self
             .flow
@@ -187,12 +198,30 @@ impl ConnectionMachine {
         let deadlines = [
             deadline,
             output_deadline,
+            watch_deadline,
             self.authentication_deadline,
             self.shortage.take_retry_time(),
         ];
         Ok(Action::Sleep {
             deadline: deadlines.into_iter().flatten().min(),
         })
+    }
+
+    /// Returns until when a drain waits for the end of a `WATCH`, if it does.
+    fn check_watch(&mut self, status: &Status, now: Instant) -> Option<Instant> {
+        if !self.is_watching || status.close_request != CloseRequest::Drain {
+            return None;
+        }
+        let latest_deadline = now
+            + if status.is_shutting_down {
+                DRAIN_TIMEOUT
+            } else {
+                WATCH_TIMEOUT
+            };
+        let deadline =
+            (self.watch_deadline).map_or(latest_deadline, |(time, _)| time.min(latest_deadline));
+        self.watch_deadline = Some((deadline, now >= deadline));
+        (now < deadline).then_some(deadline)
     }
 
     fn get_serving_action(
@@ -203,7 +232,13 @@ impl ConnectionMachine {
     ) -> Result<Action, CloseReason> {
         let mut deadline = None;
         match wait {
-            Wait::Input => return self.pipeline.get_input_action(status, &self.flow, now),
+            Wait::Input => {
+                let action = self.pipeline.get_input_action(status, &self.flow, now)?;
+                return match self.must_close(status.close_request) {
+                    true => Err(CloseReason::CloseRequested),
+                    false => Ok(action),
+                };
+            }
             Wait::Backlog { deadline } => {
                 return Ok(self.flow.get_backlog_action(status, deadline, now));
             }
@@ -297,6 +332,11 @@ impl ConnectionMachine {
         self.request_wait_start = None;
     }
 
+    /// Call it after each request.
+    pub fn set_watching(&mut self, is_watching: bool) {
+        self.is_watching = is_watching;
+    }
+
     /// Decides on an admitted write. See [`LateWriteCheck::decide_write`].
     pub fn decide_write<Error>(
         &mut self,
@@ -339,7 +379,10 @@ impl ConnectionMachine {
 
     /// Returns whether the connection must close before it starts another request.
     pub fn must_close(&self, close_request: CloseRequest) -> bool {
-        self.pipeline.must_close(close_request)
+        let awaits_exec = self.is_watching
+            && close_request == CloseRequest::Drain
+            && !matches!(self.watch_deadline, Some((_, true)));
+        !awaits_exec && self.pipeline.must_close(close_request)
     }
 
     /// The driver drops its permit once this is false.

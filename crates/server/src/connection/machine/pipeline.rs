@@ -2,7 +2,8 @@
 //!
 //! RESP does not mark pipelines. A small one arrives at once, and a large one in pieces with pauses.
 //! So a pipeline lasts until the connection has neither input nor pending writes, and no piece has
-//! arrived within `PIECE_TIMEOUT`.
+//! arrived within `PIECE_TIMEOUT`. If it has applied a write, it is then only paused: a handover does not
+//! wait for it, but input within `PAUSE_TIMEOUT` counts as its rest.
 //!
 //! Invariant: a pipeline with an applied write gets no error that provokes a resend, and one that has
 //! got such an error submits no further write.
@@ -16,8 +17,13 @@ use vecgraft_model::CommandError;
 /// Several requests that arrive together are a piece of a pipeline if the last is incomplete, or if
 /// they have this size. redis-py sends the smallest pieces.
 const MIN_PIECE_BYTES: usize = 6000;
-/// The longest pause between two pieces, such as a garbage collection in the client.
+/// The longest pause between two pieces that a handover or a shutdown waits for.
 pub const PIECE_TIMEOUT: Duration = Duration::from_millis(300);
+/// The longest pause between two pieces, such as a garbage collection in the client. After a longer stall
+/// of the network, redis-py has timed out.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A client that was silent while it got no replies, and sends this soon after them, has waited for them.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(50);
 /// Any other client that gets no replies and sends nothing for this long has sent all.
 pub const INPUT_IDLE_TIMEOUT: Duration = Duration::from_millis(20);
 /// The longest pause inside a request that is being dropped.
@@ -59,7 +65,16 @@ enum PermitState {
     /// The connection executes its last input. `is_cut` if the client was still sending.
     Finishing {
         is_cut: bool,
+        has_withheld_replies: bool,
     },
+}
+
+/// The client has either sent all, or pauses.
+#[derive(Clone, Copy)]
+struct Pause {
+    deadline: Instant,
+    /// Input by this time begins a new pipeline.
+    response_deadline: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -68,6 +83,7 @@ pub struct Pipeline {
     permit: PermitState,
     /// A further piece is expected until this time.
     piece_deadline: Option<Instant>,
+    pause: Option<Pause>,
     drain_deadline: Option<Instant>,
     /// A request has waited for an index, a holder, a position or a reservation.
     pub has_waited_for_data: bool,
@@ -75,6 +91,9 @@ pub struct Pipeline {
 
 impl Pipeline {
     pub fn record_input(&mut self, byte_count: usize, now: Instant) {
+        if (self.pause.take()).is_some_and(|pause| Some(now) <= pause.response_deadline) {
+            *self = Self::default();
+        }
         if self.is_collecting_input() && byte_count >= MIN_PIECE_BYTES {
             self.piece_deadline = Some(now + PIECE_TIMEOUT);
         }
@@ -164,7 +183,8 @@ impl Pipeline {
     pub fn choose_read_ahead(&self, wait: Wait) -> ReadAheadMode {
         match wait {
             _ if self.has_last_input() => ReadAheadMode::Suspended,
-            _ if self.holds_write_permit() || self.has_waited_for_data => ReadAheadMode::Unlimited,
+            _ if self.holds_write_permit() => ReadAheadMode::Pipeline,
+            _ if self.has_waited_for_data => ReadAheadMode::Unlimited,
             Wait::Yield | Wait::Request(WaitReason::Queue) => ReadAheadMode::Queue,
             _ => ReadAheadMode::MinimumRate,
         }
@@ -188,16 +208,14 @@ impl Pipeline {
         if flow.has_read_all_input && status.buffers.read_ahead_bytes == 0 {
             return Err(CloseReason::EndOfInput);
         }
-        let action = match status.is_socket_empty && status.buffers.read_ahead_bytes == 0 {
-            true => Action::Sleep {
-                deadline: self.check_end(status, flow, now)?,
+        Ok(
+            match status.is_socket_empty && status.buffers.read_ahead_bytes == 0 {
+                true => Action::Sleep {
+                    deadline: self.check_end(status, flow, now)?,
+                },
+                false => Action::Receive,
             },
-            false => Action::Receive,
-        };
-        match self.must_close(status.close_request) {
-            true => Err(CloseReason::CloseRequested),
-            false => Ok(action),
-        }
+        )
     }
 
     /// Ends the pipeline of a connection without input, or returns when to check again.
@@ -219,12 +237,31 @@ impl Pipeline {
             return Ok(None);
         }
         if self.piece_deadline <= Some(now) {
-            *self = Self::default();
+            self.pause_or_end(status, None, now);
         }
         let has_state = self.holds_write_permit()
             || self.has_waited_for_data
             || !matches!(self.outcome, Outcome::Undecided);
-        Ok(self.piece_deadline.filter(|_| has_state))
+        let pause_deadline = self.pause.map(|pause| pause.deadline);
+        Ok(pause_deadline.or(self.piece_deadline.filter(|_| has_state)))
+    }
+
+    /// Call it when all input has been answered. A process that exits cannot answer the rest.
+    fn pause_or_end(&mut self, status: &Status, response_deadline: Option<Instant>, now: Instant) {
+        let pause = self.pause.or(self.piece_deadline.map(|deadline| Pause {
+            deadline: deadline + (PAUSE_TIMEOUT - PIECE_TIMEOUT),
+            response_deadline,
+        }));
+        let may_continue = self.has_applied_write() && !status.is_shutting_down;
+        *self = match pause.filter(|pause| may_continue && now < pause.deadline) {
+            Some(pause) => Self {
+                outcome: Outcome::Applied,
+                pause: Some(pause),
+                drain_deadline: self.drain_deadline,
+                ..Self::default()
+            },
+            None => Self::default(),
+        };
     }
 
     /// Moves toward the release of the write permit while a handover or a close waits for it. Returns
@@ -249,7 +286,14 @@ impl Pipeline {
         if let Some(action) = self.collect_last_input(status, flow, now) {
             return Some(action);
         }
-        let (PermitState::Finishing { is_cut }, 0) = (self.permit, buffers.read_ahead_bytes) else {
+        let (
+            PermitState::Finishing {
+                is_cut,
+                has_withheld_replies,
+            },
+            0,
+        ) = (self.permit, buffers.read_ahead_bytes)
+        else {
             return None;
         };
         if has_pending_writes {
@@ -258,10 +302,14 @@ impl Pipeline {
         let is_incomplete = is_cut || buffers.input_bytes > 0 || buffers.is_discarding_request;
         let has_timed_out =
             is_draining && now > *self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
-        match is_incomplete && !has_timed_out {
+        if has_timed_out {
+            *self = Self::default();
+        } else if is_incomplete {
             // The handover proceeds, but the rest still belongs to the applied writes.
-            true => self.release_write_permit(),
-            false => *self = Self::default(),
+            self.release_write_permit();
+        } else {
+            let response_deadline = has_withheld_replies.then(|| now + RESPONSE_TIMEOUT);
+            self.pause_or_end(status, response_deadline, now);
         }
         None
     }
@@ -290,6 +338,8 @@ impl Pipeline {
         if is_complete || lacks_budget || progress_time > *start_time + timeout {
             self.permit = PermitState::Finishing {
                 is_cut: !is_complete,
+                has_withheld_replies: status.buffers.pending_write_count > 0
+                    || status.buffers.read_ahead_bytes > 0,
             };
             return None;
         }

@@ -340,3 +340,38 @@ fn close_a_draining_connection_whose_client_never_pauses() {
         );
     }
 }
+
+#[test]
+fn answer_a_pipeline_that_pauses_across_a_change_of_the_primary() {
+    for drains in [false, true] {
+        for change in [Change::Handover { drains }, Change::Demotion { drains }] {
+            for piece_times in [&[0, 500][..], &[0, 4900], &[0, 700, 1400, 2100]] {
+                for change_ms in [1, 100, 400] {
+                    let pieces = piece_times
+                        .iter()
+                        .map(|&time_ms| (time_ms, 8 * REQUEST_BYTES));
+                    let replies = run_pipeline(pieces.collect(), 0, change, change_ms).replies;
+                    let is_resent = replies.len() < 8 * piece_times.len()
+                        || (replies.iter())
+                            .any(|reply| reply.as_ref().is_err_and(CommandError::provokes_resend));
+                    assert!(!is_resent, "{change:?} at {change_ms}, {piece_times:?}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn send_a_client_that_has_waited_for_its_replies_to_the_next_primary() {
+    // The handover withholds the replies to the first pipeline until 301 ms.
+    for (change_ms, second_pipeline_ms) in [(1, 310), (100, 5100)] {
+        let pieces = [0, second_pipeline_ms].map(|time_ms| (time_ms, 8 * REQUEST_BYTES));
+        let world = run_pipeline(
+            pieces.into(),
+            2,
+            Change::Handover { drains: false },
+            change_ms,
+        );
+        assert_eq!(world.replies[8..], vec![Err(create_refusal()); 8]);
+    }
+}

@@ -256,3 +256,31 @@ fn read_ahead_at_the_rate_that_the_wait_needs() {
         assert_eq!(byte_count, expected_mib << 20, "{events:?}, {reason:?}");
     }
 }
+
+#[test]
+fn read_a_writing_pipeline_beyond_the_read_ahead_capacity_once() {
+    for (start_ms, expected_mib) in [(0, 2), (1000, 64), (5000, 2)] {
+        let (mut driver, wait) = (
+            Driver::new(&[Event::WritePermitAcquired]),
+            Wait::Request(WaitReason::Blocked),
+        );
+        driver.status.budget.has_pipeline_capacity = true;
+        driver.get_next_action(wait).unwrap();
+        driver.now += Duration::from_millis(start_ms);
+        let byte_count = driver.count_read_ahead_bytes(wait, 999);
+        assert_eq!(byte_count.div_ceil(2 << 20) * 2, expected_mib, "{start_ms}");
+    }
+}
+
+#[test]
+fn drain_a_connection_only_after_its_watch() {
+    for (is_watching, is_shutting_down, expected_ms) in
+        [(false, false, 0), (true, false, 10_000), (true, true, 3000)]
+    {
+        let mut driver = Driver::new(&[]);
+        driver.machine.set_watching(is_watching);
+        driver.status.close_request = CloseRequest::Drain;
+        driver.status.is_shutting_down = is_shutting_down;
+        assert_eq!(driver.measure_wait(Wait::Input), (expected_ms, false));
+    }
+}
