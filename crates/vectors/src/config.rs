@@ -1,8 +1,10 @@
 //! Selects where vector tables keep their bytes.
 
+use crate::write_buffer::WriteBuffer;
+use parking_lot::Mutex;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Weak};
 use std::{fmt, io};
 
 /// A shorter vector has no code, so every step of a traversal would read it from disk. In memory
@@ -42,16 +44,29 @@ impl StorageConfig {
 /// Blocks until every record applied so far is durable. It runs before vectors are overwritten in
 /// a file, so that a redo can always repair them. The default does not wait.
 ///
-/// Its clones also share the count of the bytes that wait for it, which bounds all tables together.
+/// Its clones also share the count of the bytes that wait for it, which bounds all tables together,
+/// and the list of the buffers that hold them.
 #[derive(Clone, Default)]
 pub struct WriteBarrier(
     Option<Arc<dyn Fn() -> io::Result<()> + Send + Sync>>,
     Arc<AtomicUsize>,
+    Arc<Mutex<Vec<Weak<WriteBuffer>>>>,
 );
 
 impl WriteBarrier {
     pub fn new(wait_for_log: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> Self {
-        Self(Some(Arc::new(wait_for_log)), Arc::default())
+        Self(Some(Arc::new(wait_for_log)), Arc::default(), Arc::default())
+    }
+
+    pub(crate) fn register_buffer(&self, buffer: &Arc<WriteBuffer>) {
+        let mut buffers = self.2.lock();
+        buffers.retain(|other| other.strong_count() > 0);
+        buffers.push(Arc::downgrade(buffer));
+    }
+
+    /// Includes the buffer of a dropped table until its flusher has ended.
+    pub(crate) fn list_buffers(&self) -> Vec<Arc<WriteBuffer>> {
+        self.2.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
     pub(crate) fn get_buffered_bytes(&self) -> &Arc<AtomicUsize> {

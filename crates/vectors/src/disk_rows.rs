@@ -29,9 +29,11 @@ pub(crate) struct DiskRows {
 impl DiskRows {
     pub fn new(layout: FileLayout, directory: &Path, write_barrier: WriteBarrier) -> Self {
         let file = LazyFile::new(layout, directory);
+        let buffer = Arc::new(WriteBuffer::new(layout, file, write_barrier.clone()));
+        write_barrier.register_buffer(&buffer);
         Self {
             layout,
-            buffer: Arc::new(WriteBuffer::new(layout, file, write_barrier)),
+            buffer,
             flusher: OnceLock::new(),
             reader: OnceLock::new(),
             imports: ImportedSlots::new(),
@@ -44,6 +46,7 @@ impl DiskRows {
     }
 
     pub fn adopt_file(&self, saved_path: &Path) -> Result<(), VectorError> {
+        self.buffer.close_predecessors();
         self.buffer.file.adopt_file(saved_path)
     }
 

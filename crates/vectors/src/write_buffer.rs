@@ -119,7 +119,8 @@ impl WriteBuffer {
                 let _flush_guard = self.flush_lock.lock();
                 self.flush_vectors(min_age).err()
             });
-            if let (Some(error), None) = (&flush_error, &state.flush_error) {
+            if let (Some(error), None, false) = (&flush_error, &state.flush_error, state.is_closed)
+            {
                 tracing::warn!(%error, "cannot write vectors to disk; retrying");
             }
             state.flush_error = flush_error;
@@ -135,6 +136,17 @@ impl WriteBuffer {
     pub fn close(&self) {
         self.state.lock().is_closed = true;
         self.flush_requested.notify_one();
+    }
+
+    /// Closes the buffers of this table in earlier stores, and waits for their writes in progress.
+    /// A late write would replace a vector that this buffer has flushed to the same file.
+    pub fn close_predecessors(&self) {
+        for other in self.write_barrier.list_buffers() {
+            if other.layout.table_id == self.layout.table_id && !std::ptr::eq(&*other, self) {
+                other.close();
+                drop(other.pause_flushes());
+            }
+        }
     }
 
     /// Makes every vector written before the call durable in the file, and extends it to `slot_count`.
@@ -153,6 +165,9 @@ impl WriteBuffer {
         let slot_writes = self.vectors.list_vectors(.., min_age);
         if slot_writes.is_empty() {
             return Ok(());
+        }
+        if self.state.lock().is_closed {
+            return Err(std::io::Error::other("the table was dropped or reloaded").into());
         }
         let file = self.file.get_or_create_file()?;
         self.write_barrier.wait_for_log()?;

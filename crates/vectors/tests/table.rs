@@ -4,8 +4,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Barrier};
 use std::{io, thread};
 use tempfile::TempDir;
 use vecgraft_model::{SlotIndex, TableId};
@@ -15,6 +15,7 @@ use vecgraft_vectors::{
 
 const TABLE_ID: TableId = TableId(3);
 const HEADER_BYTES: usize = 4096;
+const STALL_DURATION: std::time::Duration = std::time::Duration::from_millis(300);
 
 fn create_disk_config(directory: &TempDir, write_barrier: WriteBarrier) -> StorageConfig {
     StorageConfig::Disk {
@@ -311,6 +312,40 @@ fn buffer_a_bounded_amount_of_disk_writes_while_the_log_is_not_durable() {
         [1; 16_384]
     );
     assert!(fs_err::read(&path).unwrap() == saved_bytes);
+}
+
+#[test]
+fn adopt_a_file_only_after_the_stalled_flush_of_its_previous_table() {
+    for is_dropped in [true, false] {
+        let directory = TempDir::new().unwrap();
+        let path = directory.path().join("saved");
+        let (should_stall, is_stalled) =
+            (Arc::new(AtomicBool::new(false)), Arc::new(Barrier::new(2)));
+        let (flusher_should_stall, flusher_is_stalled) = (should_stall.clone(), is_stalled.clone());
+        let write_barrier = WriteBarrier::new(move || {
+            if flusher_should_stall.swap(false, Ordering::SeqCst) {
+                flusher_is_stalled.wait();
+                thread::sleep(STALL_DURATION);
+            }
+            Ok(())
+        });
+        let config = create_disk_config(&directory, write_barrier);
+        let previous = create_filled_table(&config, 512, 1);
+        save_table(&previous, &path);
+        should_stall.store(true, Ordering::SeqCst);
+        previous.write_vector(SlotIndex(0), &[1; 512]).unwrap();
+        is_stalled.wait();
+        let file_id = previous.get_file_id();
+        let _previous = Some(previous).filter(|_| !is_dropped);
+
+        let table = VectorTable::new(&config, TABLE_ID, 512);
+        table.adopt_file(&path, file_id, 1).unwrap();
+        table.write_vector(SlotIndex(0), &[2; 512]).unwrap();
+        save_table(&table, &path);
+
+        thread::sleep(2 * STALL_DURATION);
+        assert!(fs_err::read(&path).unwrap()[HEADER_BYTES..][..512] == [2; 512]);
+    }
 }
 
 #[test]
