@@ -69,8 +69,10 @@ def test_keep_data_when_the_primary_returns_empty(cluster: Cluster, primary: Nod
     replica = cluster.start_replica(primary).wait_until_serving(primary.get_position())
     primary.kill()
     shutil.rmtree(primary.data_directory)
+    replica.pause()
     cluster.wait_for_primary([primary.start()])
     write_products(primary, range(1000, 1100))
+    replica.resume()
 
     wait_for_detail(replica, "another cluster")
     assert replica.execute(*build_search(1000)) == [3, b"p:19", b"p:18", b"p:17"]

@@ -16,10 +16,8 @@ An independent check (operator), then upgraded a cluster whose flags named a vot
 voter, because 0.2.0 recorded only the flags of its last start. A start now also searches the memberships in the log. If those were purged, `detail` names the flag to correct.
 `test_wait_for_no_voter_that_an_earlier_release_has_removed` shows it.
 
-**What remains.** Another independent check added the new voters at the addresses of former ones. The old disk and its flag then equal
-those of a primary whose other voters were removed or lost, which must start alone: see [the proof](reused-voter-addresses.md).
+Another independent check added the new voters at the addresses of former ones, which needed [a second rule](reused-voter-addresses.md).
 
 **Cost.** A lone primary that is restarted with the addresses of future voters waits until those run. `detail` names them.
 
 **Test.** `test_wait_with_old_disks_for_the_other_voters_of_the_flag` in `tests/failover/test_second_cluster.py`.
-`test_wait_with_an_old_disk_for_voters_at_reused_addresses` is the expected failure for the rest.

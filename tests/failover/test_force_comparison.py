@@ -1,7 +1,9 @@
 """FAILOVER FORCE compares its log with those of the nodes that it reaches."""
 
 import shutil
+import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import redis
@@ -129,3 +131,45 @@ def test_find_a_primary_that_has_moved(cluster: Cluster) -> None:
 
     with pytest.raises(redis.ResponseError, match=f"writes that are on {moved.address};"):
         force_failover(replica)
+
+
+def test_refuse_while_a_voter_refuses_the_handshake(cluster: Cluster, primary: Node) -> None:
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    password_path = cluster.directory / "password"
+    password_path.write_text("another secret")
+    primary.restart(password_file=password_path)
+
+    with pytest.raises(
+        redis.ResponseError, match=rf"{primary.address} may have .* another password"
+    ):
+        force_failover(replica)
+    force_failover(replica, "DISCARD")
+
+
+def test_wait_for_a_paused_replica_with_more_writes(cluster: Cluster, primary: Node) -> None:
+    lagging, current = start_known_replicas(cluster, primary)
+    lagging.kill()
+    primary.execute("HSET", "key", "field", 1)
+    wait_for_convergence([primary, current])
+    primary.kill()
+    current.pause()
+    lagging.start().wait_until_loaded()
+    # The pause exceeds the timeouts of a connection and of a handshake.
+    resumption = threading.Timer(4, current.resume)
+    resumption.start()
+
+    with pytest.raises(redis.ResponseError, match=f"writes that are on {current.address};"):
+        force_failover(lagging)
+    resumption.join()
+
+
+def test_accept_one_of_two_simultaneous_forces(cluster: Cluster, primary: Node) -> None:
+    replicas = start_known_replicas(cluster, primary)
+    primary.kill()
+    for replica in replicas:
+        replica.wait_for_detail("no primary is reachable")
+
+    with ThreadPoolExecutor() as executor:
+        replies = [executor.submit(node.execute, "FAILOVER", "FORCE") for node in replicas]
+
+    assert sorted(reply.exception() is None for reply in replies) == [False, True]

@@ -126,7 +126,8 @@ def test_count_no_replica_for_a_write_that_a_force_has_abandoned(
         assert replies.readline() == b":1\r\n"
         connection.sendall(b"WAIT 1 0\r\n")
         primary.pause()
-        force_failover(cluster, replica)
+        replica.start().wait_until_loaded().execute("FAILOVER", "FORCE", "DISCARD")
+        cluster.wait_for_primary([replica])
         primary.resume()
 
         # The demotion closes the connection if WAIT has not begun.
@@ -160,9 +161,11 @@ def test_count_no_node_of_a_forced_history_on_a_restarted_primary(
     first, second = replace_primary_with_voters(cluster, primary, proxy.address)
     forced.flags["advertise"] = proxy.address
     force_failover(cluster, forced)
-    cluster.start_replica(proxy).wait_until_serving(forced.get_position())
+    replica = cluster.create_node(replica_of=proxy.address)
+    replica_proxy = cluster.create_proxy(replica)
+    replica.start(advertise=replica_proxy.address).wait_until_serving(forced.get_position())
     # Polls outlast this round trip, and the probes of consensus do not.
-    proxy.round_trip_s = 0.7
+    proxy.round_trip_s = replica_proxy.round_trip_s = 0.7
     first.start()
     wait_until(
         lambda: first.get_info().get("master_port") == str(proxy.port), "a reply of the forced node"

@@ -29,10 +29,10 @@ def start_replica_with_clock(cluster: Cluster, primary: Node, offset_s: int) -> 
     return replica
 
 
-def write_in_forced_history(cluster: Cluster, node: Node, value: str) -> int:
+def write_in_forced_history(cluster: Cluster, node: Node, value: str, *options: str) -> int:
     # Exceeds the errors of two nodes' cluster clocks, within which forces have no order.
     time.sleep(1)
-    force_failover(node.wait_until_loaded())
+    force_failover(node.wait_until_loaded(), *options)
     command = ("WITHPOSITION", "HSET", "key", "field", value)
     return int(cluster.wait_for_primary([node]).execute(*command)[0])
 
@@ -44,7 +44,7 @@ def test_start_the_later_history_at_a_higher_position(
     first, second = (start_replica_with_clock(cluster, primary, offset) for offset in offsets_s)
     second.pause()
     primary.kill()
-    first_position = write_in_forced_history(cluster, first, "earlier")
+    first_position = write_in_forced_history(cluster, first, "earlier", "DISCARD")
     first.kill()
     second.resume()
 

@@ -193,7 +193,7 @@ def test_fence_a_lone_primary_with_a_backup_without_a_state_in_its_directory(
         shutil.rmtree(primary.data_directory / name)
     copy_backup(primary, primary, has_state=False)
 
-    primary.start().wait_for_detail("this primary has an old disk")
+    primary.start().wait_for_detail("an old disk")
 
-    assert try_write(primary) == "READONLY"
+    assert try_write(primary) in ("LOADING", "READONLY")
     assert replica.execute("DBSIZE") == PRODUCT_COUNT + 1

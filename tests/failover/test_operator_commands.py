@@ -80,7 +80,8 @@ def test_make_returning_voters_follow_the_forced_history(cluster: Cluster, fault
     for voter in (primary, follower):
         getattr(voter, fault)()
     survivor.start().wait_until_loaded()
-    assert force_failover(survivor) == "OK acknowledged writes may be missing"
+    options = ["DISCARD"] if fault == "pause" else []
+    assert force_failover(survivor, *options) == "OK acknowledged writes may be missing"
     assert try_write(cluster.wait_for_primary([survivor]), "forced") == "OK"
     assert survivor.get_position() > old_position
     for voter in (primary, follower):
@@ -148,3 +149,13 @@ def test_refuse_writes_on_a_lone_primary_that_must_be_durable(cluster: Cluster) 
     replica = cluster.start_replica(primary)
     assert primary.execute("VOTER", "ADD", "127.0.0.1", replica.port) == b"OK"
     assert try_write(primary) == "OK"
+
+
+def test_finalize_no_upgrade_after_the_exit_of_the_former_primary(cluster: Cluster) -> None:
+    primary, *followers = voters = cluster.start_voters(failpoints="next-version")
+    wait_for_voters(voters)
+    wait_until(lambda: all(v.get_info()["voting_voter_count"] == "3" for v in voters), "the list")
+    assert primary.terminate() == 0
+
+    with pytest.raises(redis.ResponseError, match=f"{primary.address} is unreachable"):
+        cluster.wait_for_primary(followers).execute("UPGRADE", "FINALIZE")

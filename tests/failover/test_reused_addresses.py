@@ -110,7 +110,10 @@ def test_keep_a_syncing_voter_from_a_new_cluster_at_the_address_of_its_primary(
         proxies[node].pause_byte_count = float("inf")
         proxies[node].resume()
 
+    # An empty primary begins no cluster while a node of the former one answers.
+    emptied.pause()
     cluster.wait_for_primary([primary.start(voters=None)])
+    emptied.resume()
 
     assert_refusal(emptied, KNOWN_CLUSTER_REASON)
 

@@ -1,9 +1,9 @@
 """The first voters of a grown cluster, when they return with empty or old disks."""
 
 import pytest
-from failover_load import copy_disk, replace_disk, try_write, wait_for_voters
+from failover_load import change_voters, copy_disk, replace_disk, try_write, wait_for_voters
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 
 
 def start_second_cluster(
@@ -86,21 +86,15 @@ def test_wait_with_old_disks_for_the_other_voters_of_the_flag(
     assert founders[0].execute("EXISTS", "durable") == 1
 
 
-def test_restart_without_a_removed_voter_that_the_flag_still_names(
-    cluster: Cluster, primary: Node
-) -> None:
-    removed = cluster.start_replica(primary)
-    primary.execute("VOTER", "ADD", "127.0.0.1", removed.port)
-    wait_until(
-        lambda: (
-            removed.address.encode() in (primary.data_directory / "consensus.state").read_bytes()
-        ),
-        "the stored voter",
-    )
-    primary.execute("VOTER", "REMOVE", "127.0.0.1", removed.port)
-    removed.kill()
+def test_restart_without_a_removed_voter_that_the_flag_still_names(cluster: Cluster) -> None:
+    voters = cluster.start_voters([4, 3])
+    removed = cluster.start_replica(*voters)
+    change_voters(cluster, voters, "ADD", removed)
+    change_voters(cluster, voters, "REMOVE", removed)
+    kill_nodes(cluster.nodes)
 
-    cluster.wait_for_primary([primary.restart(voters=f"{primary.address},{removed.address}")])
+    addresses = ",".join(node.address for node in cluster.nodes)
+    cluster.wait_for_primary([voter.start(voters=addresses) for voter in voters])
 
 
 @pytest.mark.parametrize(("founder_count", "cluster_name"), [(1, "shop"), (2, None)])

@@ -5,7 +5,7 @@ import shutil
 import pytest
 from failover_load import change_voters, force_failover, replace_disk, try_write, wait_for_voters
 
-from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
+from harness import Cluster, kill_nodes, wait_for_convergence, wait_until
 from harness.released_state import write_released_state
 
 
@@ -170,14 +170,16 @@ def test_count_a_voter_whose_flags_keep_it_from_voting(cluster: Cluster) -> None
 
 @pytest.mark.parametrize("evidence", ["state", "log"])
 def test_wait_for_no_voter_that_an_earlier_release_has_removed(
-    cluster: Cluster, primary: Node, evidence: str
+    cluster: Cluster, evidence: str
 ) -> None:
-    removed = cluster.create_node(replica_of=primary.address)
+    voters = cluster.start_voters([4, 3])
+    removed = cluster.create_node(replica_of=voters[0].address)
     if evidence == "log":
-        change_voters(cluster, [primary], "ADD", removed.start())
-        change_voters(cluster, [primary], "REMOVE", removed)
-        removed.kill()
-    primary.kill()
-    write_released_state(primary, [primary, removed] if evidence == "state" else [primary])
+        change_voters(cluster, voters, "ADD", removed.start())
+        change_voters(cluster, voters, "REMOVE", removed)
+    kill_nodes(cluster.nodes)
+    for voter in voters:
+        write_released_state(voter, cluster.nodes if evidence == "state" else voters)
 
-    cluster.wait_for_primary([primary.start(voters=f"{primary.address},{removed.address}")])
+    addresses = ",".join(node.address for node in cluster.nodes)
+    cluster.wait_for_primary([voter.start(voters=addresses) for voter in voters])

@@ -1,6 +1,7 @@
 """Voters that return with their own, an old or an empty disk."""
 
 import random
+import threading
 import time
 
 import pytest
@@ -186,8 +187,14 @@ def test_stop_a_voter_whose_disk_is_from_when_it_was_alone(cluster: Cluster, pri
         primary.execute("VOTER", "ADD", "127.0.0.1", node.port)
     assert try_write(primary, "durable") == "OK"
     replace_disk(primary, image)
+    cluster.wait_for_primary(added)
+    # With an answer from one of them, the old disk would rejoin without leading.
+    for node in added:
+        node.pause()
+    cluster.wait_for_primary([primary.start()])
+    for node in added:
+        node.resume()
     successor = cluster.wait_for_primary(added)
-    primary.start()
     wait_until(lambda: primary.get_info()["voter_state"] == "none", "the old disk stops leading")
     assert try_write(primary) == "READONLY"
     assert successor.execute("EXISTS", "durable") == 1
@@ -217,6 +224,20 @@ def test_recover_from_damaged_state_files(cluster: Cluster, shard_counts: list[i
     damage_state_file(replica)
     assert replica.spawn(replica_of=None).wait_for_exit() != 0
     assert "consensus.state is damaged" in replica.read_log()
+
+
+def test_resume_after_a_clean_stop_during_a_pause_of_the_primary(cluster: Cluster) -> None:
+    primary, follower, lost = voters = cluster.start_voters()
+    wait_for_voters(voters)
+    lost.kill()
+    primary.pause()
+    resumption = threading.Timer(1, primary.resume)
+    resumption.start()
+
+    assert follower.terminate() == 0
+
+    resumption.join()
+    wait_for_voters([primary, follower.start()])
 
 
 def test_resume_writes_after_clean_restarts_while_one_voter_is_down(cluster: Cluster) -> None:

@@ -47,7 +47,8 @@ def test_count_a_pause_as_lag_on_a_deposed_primary(cluster: Cluster) -> None:
     primary.resume()
     wait_until(lambda: not primary.is_primary(), "a deposed primary")
     min_lag_ms = 1000 * (time.monotonic() - write_time) - 100
-    info = primary.get_info()
+    # The demotion closes the connection.
+    info = wait_until(primary.get_info, "INFO")
     assert int(info["lag_ms"]) >= min_lag_ms or primary.execute("EXISTS", "key")
 
 

@@ -362,7 +362,7 @@ def test_keep_abandoned_writes_on_a_full_disk_until_space_returns(
     filler_path = fill_disk(small_disk)
     write_until_log_fails(keys, primary, replica)
     primary.kill()
-    forced.start().wait_until_loaded().execute("FAILOVER", "FORCE")
+    forced.start().wait_until_loaded().execute("FAILOVER", "FORCE", "DISCARD")
     wait_until(
         lambda: "kept in abandoned/" in replica.get_info().get("detail", ""), "a refused snapshot"
     )

@@ -231,6 +231,8 @@ def test_treat_the_only_voter_as_a_lone_primary_whatever_its_flags(
     assert primary.terminate() == 0
     if fault == "damaged checkpoint":
         overwrite_bytes(find_file(primary, "checkpoint/manifest"), 20)
+        # The primary waits for an answer from the address in its flag, which has none of the keys.
+        follower.start()
         keys.check_node(primary.start())
     elif fault == "damaged log":
         overwrite_bytes(find_file(primary, "log/*.segment"), 4096)
@@ -325,7 +327,7 @@ def test_commit_no_entry_in_a_force_that_damage_prevents(cluster: Cluster, patte
     # In the last segment, damage would pass for a torn write.
     overwrite_bytes(paths[-2] if len(paths) > 1 else paths[0], 30_000)
     with pytest.raises(redis.ResponseError):
-        damaged.start().wait_until_loaded().execute("FAILOVER", "FORCE")
+        damaged.start().wait_until_loaded().execute("FAILOVER", "FORCE", "DISCARD")
 
     for voter in others:
         voter.resume()

@@ -82,6 +82,8 @@ impl Node {
         // The client's next command is usually a write.
         self.poll_until(TAKEOVER_TIMEOUT, || {
             context.get_status().role == NodeRole::Primary
+                && context.local.get_cursor().position
+                    >= context.get_consensus().get_forced_position()
         })
         .await;
         Ok(history)

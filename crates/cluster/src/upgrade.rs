@@ -5,12 +5,13 @@
 
 use crate::Node;
 use crate::context::Context;
+use futures_util::future::try_join_all;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use vecgraft_model::{ClusterVersion, CommandError, NodeStatus};
+use vecgraft_model::{ClusterVersion, CommandError, NodeAddress, NodeStatus};
 use vecgraft_store::Maintenance;
-use vecgraft_transport::OutdatedPeer;
+use vecgraft_transport::{OutdatedPeer, Service};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 const STATE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -58,6 +59,7 @@ impl Node {
         }
         let outdated_peers = context.config.transport.list_outdated_peers();
         check_support(version, &nodes, &outdated_peers).map_err(CommandError::Invalid)?;
+        (check_voters(context, version).await).map_err(CommandError::Invalid)?;
         (context.writes).push_maintenance(Maintenance::RaiseClusterVersion(version));
         let is_applied = || *context.cluster_version.borrow() >= version;
         self.poll_until(COMMIT_TIMEOUT, is_applied).await;
@@ -71,6 +73,25 @@ impl Node {
             ))),
         }
     }
+}
+
+/// Fails unless each voter accepts a connection of `version` now. Its last report can be that of a
+/// process that has since been stopped for a rollback.
+async fn check_voters(context: &Context, version: ClusterVersion) -> Result<(), String> {
+    let check_voter = async |address: NodeAddress| {
+        let connection = (context.config.transport).connect(&address, Service::Consensus);
+        let reason = match connection.await.map(|open| open.split().1.get_version()) {
+            Ok(max_version) if max_version >= version => return Ok(()),
+            Ok(max_version) => format!("{address} supports versions up to {max_version}"),
+            Err(error) => format!("the voter {address} is unreachable: {error}"),
+        };
+        Err(format!(
+            "cannot raise the cluster version to {version}: {reason}"
+        ))
+    };
+    let voters = context.list_voters().into_iter();
+    let others = voters.filter(|address| *address != context.config.address);
+    try_join_all(others.map(check_voter)).await.map(drop)
 }
 
 /// Fails with the nodes and routers that are not known to support `version`.

@@ -22,7 +22,16 @@ const MIN_RANDOM_ID: HistoryId = 1 << RANDOM_BIT_COUNT;
 /// Each entry header holds the ancestors. A forgotten one counts as a sibling, which is safe.
 const MAX_ANCESTOR_COUNT: usize = 64;
 const MAX_FORMER_VOTER_COUNT: usize = 64;
-const MAX_SKIPPED_RANGE_COUNT: usize = 8;
+/// Beyond it, the oldest two ranges merge, so that the positions between them are refused too.
+const MAX_SKIPPED_RANGE_COUNT: usize = 64;
+
+/// The sibling histories that a node has met.
+#[derive(Default)]
+pub struct Forks {
+    pub siblings: Siblings,
+    /// The positions that they can have used.
+    pub positions: Vec<Range<Position>>,
+}
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(transparent)]
@@ -76,7 +85,7 @@ pub struct Ancestry {
     /// the one with the lower count has the old disks.
     #[n(3)]
     pub revision: u64,
-    /// The results of `compute_skipped_positions` for the latest forces, oldest first.
+    /// The positions that another history can have used, in ascending order and disjoint.
     #[n(4)]
     pub skipped_positions: Vec<Range<Position>>,
 }
@@ -101,17 +110,43 @@ impl Ancestry {
         self.former_voters = former_voters;
     }
 
-    pub fn record_skipped_positions(&mut self, range: Range<Position>) {
+    pub fn record_skipped_positions(&mut self, new_ranges: &[Range<Position>]) {
         let ranges = &mut self.skipped_positions;
-        ranges.push(range);
-        ranges.drain(..ranges.len().saturating_sub(MAX_SKIPPED_RANGE_COUNT));
+        ranges.extend(new_ranges.iter().filter(|range| !range.is_empty()).cloned());
+        ranges.sort_by_key(|range| range.start);
+        ranges.dedup_by(|next, previous| {
+            let overlaps = next.start <= previous.end;
+            if overlaps {
+                previous.end = previous.end.max(next.end);
+            }
+            overlaps
+        });
+        while ranges.len() > MAX_SKIPPED_RANGE_COUNT {
+            ranges[0].end = ranges.remove(1).end;
+        }
     }
 
-    /// Adds those of `candidates` that are neither `own_id` nor its ancestors.
-    pub fn record_siblings(&mut self, own_id: HistoryId, candidates: &Siblings) {
-        for (id, voters) in candidates {
-            if *id != own_id && !self.ancestor_ids.contains_id(*id) {
-                self.siblings.entry(*id).or_insert_with(|| voters.clone());
+    /// Returns the parts of `range` that this history has not skipped.
+    pub fn list_used_positions(&self, range: Range<Position>) -> Vec<Range<Position>> {
+        let (mut parts, mut start) = (Vec::new(), range.start);
+        for skipped in &self.skipped_positions {
+            parts.push(start..skipped.start.min(range.end));
+            start = start.max(skipped.end);
+        }
+        parts.push(start..range.end);
+        parts.retain(|part| !part.is_empty());
+        parts
+    }
+
+    /// Adds the siblings in `forks` that are neither `own_id` nor its ancestors.
+    pub fn record_siblings(&mut self, own_id: HistoryId, forks: &Forks) {
+        for (id, voters) in &forks.siblings {
+            if *id != own_id
+                && !self.ancestor_ids.contains_id(*id)
+                && !self.siblings.contains_key(id)
+            {
+                self.siblings.insert(*id, voters.clone());
+                self.record_skipped_positions(&forks.positions);
             }
         }
     }
@@ -152,6 +187,25 @@ mod tests {
         }
         let are_kept = [0, 36, 37, 100].map(|count| ancestors.contains_id(count * MIN_RANDOM_ID));
         assert_eq!(are_kept, [true, false, true, true]);
+    }
+
+    #[test]
+    fn forget_no_skipped_position_after_any_number_of_forces() {
+        let mut ancestry = Ancestry::default();
+        for start in (0..100).map(|force_index| 10 * force_index) {
+            ancestry.record_skipped_positions(&[Position(start)..Position(start + 5)]);
+        }
+        ancestry.record_skipped_positions(&[Position(983)..Position(987)]);
+        let list_used = |start, end| -> Vec<_> {
+            let parts = ancestry.list_used_positions(Position(start)..Position(end));
+            parts
+                .iter()
+                .map(|part| (part.start.0, part.end.0))
+                .collect()
+        };
+        assert_eq!(ancestry.skipped_positions.len(), MAX_SKIPPED_RANGE_COUNT);
+        assert_eq!(list_used(0, 370), [(365, 370)]);
+        assert_eq!(list_used(977, 999), [(977, 980), (987, 990), (995, 999)]);
     }
 
     #[test]

@@ -100,7 +100,7 @@ impl Announcer {
         let context = &self.context;
         loop {
             let own = self.wait_for_round(ANNOUNCE_INTERVAL).await;
-            if *context.siblings.lock() != own.ancestry.siblings {
+            if context.forks.lock().siblings != own.ancestry.siblings {
                 // The entry's header tells every later leader. The next round repeats a failure.
                 drop(self.session.commit_barrier().await);
             }

@@ -14,6 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use vecgraft_log::{LogBounds, LogEntry};
 use vecgraft_model::LogIndex;
 
@@ -25,6 +26,8 @@ pub struct CachedLog {
     cache: Mutex<Cache>,
     /// Keeps repeated probes from reading one large entry many times at once.
     disk_lock: tokio::sync::Mutex<()>,
+    /// While set, `set_commit_index` has no effect, so the host applies no further entry.
+    pub is_commit_suspended: AtomicBool,
 }
 
 #[derive(Default)]
@@ -80,6 +83,7 @@ impl CachedLog {
             log,
             cache: Mutex::default(),
             disk_lock: tokio::sync::Mutex::default(),
+            is_commit_suspended: AtomicBool::new(false),
         }
     }
 
@@ -127,7 +131,9 @@ impl CachedLog {
     }
 
     pub fn set_commit_index(&self, index: LogIndex) {
-        self.log.set_commit_index(index);
+        if !self.is_commit_suspended.load(Ordering::SeqCst) {
+            self.log.set_commit_index(index);
+        }
     }
 
     pub fn lower_commit_index(&self, index: LogIndex) {

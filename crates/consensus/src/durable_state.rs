@@ -85,7 +85,7 @@ pub struct FormerRole {
 #[derive(Clone, Debug, Eq, PartialEq, Serialize, Deserialize)]
 pub struct PendingForce {
     pub history_id: HistoryId,
-    /// Before the force.
+    /// Before the force, or an entry of the new history once the force is irrevocable.
     pub commit_index: LogIndex,
     /// `None` if an earlier release began the force.
     pub previous_state: Option<Box<DurableState>>,

@@ -3,18 +3,21 @@
 //! The first voters of a cluster that has grown can return with old disks, on which they
 //! are the only voters. They cannot tell that from an ordinary start. The others *claim* them: by a
 //! leader's announcement, or by `Request::Claim` if they would form a group but for those voters.
-//! A lone primary with an old disk is claimed by a read replica that holds its later writes.
+//! Any node with later writes also claims the group's leader when it polls it.
 //!
 //! Invariant: a fenced node neither leads, votes nor answers reads, and keeps its files. The side
 //! that names the other as a voter wins; a term would not tell, since either can be higher.
 
 use crate::context::{Context, PROBE_TIMEOUT};
+use crate::entry::SessionId;
 use crate::formation_rules::check_logs;
 use crate::log_relation::{LogRelation, compare_log};
 use crate::message::Request;
 use crate::peer_state::PeerState;
 use crate::status::Role;
 use crate::supervisor::Supervisor;
+use crate::survey::call_any_node;
+use futures_util::future::join_all;
 use std::io;
 
 /// True if `node` is a voter for `claimant`, but `claimant` is none for `node`.
@@ -39,7 +42,7 @@ pub async fn send_claims<'a>(
     let peers: Vec<_> = hidden_peers.chain(others.into_iter().cloned()).collect();
     if check_logs(own, &peers).is_ok() {
         for peer in claimed_peers {
-            let request = Request::Claim(own.clone().into());
+            let request = Request::Claim(own.clone().into(), None);
             // The next round of probes repeats it.
             drop(
                 context
@@ -51,18 +54,27 @@ pub async fn send_claims<'a>(
 }
 
 impl Supervisor {
-    /// Fences this node if its log contradicts that of `claimant`.
-    pub async fn handle_claim(&mut self, claimant: &PeerState) -> io::Result<()> {
+    /// Fences this node if its log contradicts that of `claimant`, or if the session `leader_id` of its
+    /// group has found so.
+    pub async fn handle_claim(
+        &mut self,
+        claimant: &PeerState,
+        leader_id: Option<SessionId>,
+    ) -> io::Result<()> {
         let context = self.context.clone();
         let (own, durable) = (
             context.read_peer_state().await?,
             context.get_durable_state(),
         );
+        if leader_id.is_some_and(|id| own.voter_sets.iter().any(|set| set.contains(&id))) {
+            return self.fence_node(&own, claimant).await;
+        }
         let is_mistake = match own.conflicts_with(claimant.history) {
             // Only a cluster that no command has created can be the result of a lost disk.
             true => {
                 context.config.initializes_itself
                     && own.is_alone()
+                    && own.get_history_id() == 0
                     && durable.restored_until.is_none()
                     && !durable.has_been_read_replica()
             }
@@ -74,21 +86,44 @@ impl Supervisor {
         }
     }
 
-    /// The history of `leadership_id` lacks committed writes of `replica`. That proves an old disk
-    /// only if they were committed with this address as a voter, and not by a copy of the directory.
-    pub async fn fence_lone_primary(
+    /// The history of `leadership_id` lacks committed writes of `claimant`. That proves old disks only
+    /// if these voters or their successors have committed the writes.
+    pub async fn fence_group(
         &mut self,
         leadership_id: u64,
-        replica: &PeerState,
+        claimant: &PeerState,
     ) -> io::Result<()> {
-        let own = self.context.read_peer_state().await?;
-        let role = self.context.status.borrow().role;
-        let is_current =
-            matches!(role, Role::Leader { leadership_id: id, .. } if id == leadership_id);
-        match is_current && own.is_alone() && replica.voters.contains(&own.address) {
-            true => self.fence_node(&own, replica).await,
-            false => Ok(()),
+        let context = self.context.clone();
+        let own = context.read_peer_state().await?;
+        let role = context.status.borrow().role;
+        if !matches!(role, Role::Leader { leadership_id: id, .. } if id == leadership_id) {
+            return Ok(());
         }
+        if own.conflicts_with(claimant.history) {
+            // The other voters of a larger group know better whether this address is still theirs.
+            return match claimant.voters == own.voters {
+                true => self.handle_claim(claimant, None).await,
+                false => Ok(()),
+            };
+        }
+        let was_followed =
+            own.is_alone() && !claimant.is_voter && claimant.voters.contains(&own.address);
+        // A voter of this group has taken part in its formation with all that it had.
+        let is_successor = claimant.history == own.history
+            && !own.voters.contains(&claimant.address)
+            && claimant.succeeds_voters_of(&own);
+        if !was_followed && !is_successor {
+            return Ok(());
+        }
+        self.fence_node(&own, claimant).await?;
+        context.publish_status();
+        // Followers that miss this have no quorum, or elect a leader that is claimed in turn.
+        let followers = (own.voters.iter()).filter(|address| **address != own.address);
+        let leader_id = own.session.map(|session| session.id);
+        let create_claim = || Request::Claim(claimant.clone().into(), leader_id);
+        let calls = followers.map(|address| call_any_node(&context, address, create_claim));
+        join_all(calls).await;
+        Ok(())
     }
 
     pub async fn fence_node(&mut self, own: &PeerState, claimant: &PeerState) -> io::Result<()> {

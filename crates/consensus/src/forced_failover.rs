@@ -7,31 +7,32 @@
 use crate::ancestry::Ancestry;
 use crate::context::{Command, Context};
 use crate::durable_state::PendingForce;
-use crate::entry::{
-    Header, History, SessionId, StoredMembership, create_log_id, get_next_generation_term,
-};
+use crate::entry::{Header, History, StoredMembership, create_log_id, get_next_generation_term};
 use crate::error::OperatorError;
+use crate::force_checks::survey_before_force;
 use crate::forced_position::compute_skipped_positions;
-use crate::fork::describe_fork;
-use crate::formation_rules::{check_backup_name, has_running_quorum};
+use crate::formation_rules::check_backup_name;
+use crate::log_comparison::find_other_writes;
 use crate::membership::create_membership;
 use crate::message::Inspection;
 use crate::peer_state::PeerState;
+use crate::pending_force::has_uncommitted_record;
 use crate::runtime::generate_id;
+use crate::session::Session;
 use crate::status::{ForceMode, ForcedHistory};
 use crate::supervisor::Supervisor;
-use crate::survey::{
-    DISCOVERY_TIME, has_complete_copy, inspect_node, list_nodes_with_other_writes, survey_nodes,
-};
+use crate::survey::{DISCOVERY_TIME, has_complete_copy};
 use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, sleep_until, timeout};
+use vecgraft_model::Position;
 
 /// The preparation goes on after this, so a repeated command succeeds.
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(60);
 const PREPARATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const READ_BYTES: usize = 4 << 20;
 
 /// Waits for the host outside the supervisor, which stays free to take part in a formation. The
 /// second attempt probes the other nodes again.
@@ -72,56 +73,20 @@ fn describe_incomplete_copy() -> OperatorError {
     OperatorError::Refused("this node has not loaded a complete copy of the data".to_owned())
 }
 
-/// Fails if one of `nodes` accepts writes, or soon will. A history that has met a sibling does not.
-fn check_primary_absence(nodes: &[&Inspection]) -> Result<(), OperatorError> {
-    let is_forked = |node: &PeerState| {
-        (nodes.iter()).any(|other| {
-            other.state.history == node.history && !other.state.ancestry.siblings.is_empty()
-        })
+/// True if no other leader can have committed other entries in place of the uncommitted ones of `own`.
+/// `session` has ended.
+fn is_tail_unambiguous(own: &PeerState, session: Option<&Session>) -> bool {
+    let ([addresses], [ids]) = (&own.address_sets[..], &own.voter_sets[..]) else {
+        return false;
     };
-    let is_primary = |node: &&&Inspection| {
-        node.is_force_pending || (node.state.is_leading() && !is_forked(&node.state))
-    };
-    if let Some(node) = nodes.iter().find(is_primary) {
-        let address = node.state.address.clone();
-        return Err(OperatorError::PrimaryIsReachable { address });
-    }
-    let states = nodes.iter().map(|node| &node.state);
-    match has_running_quorum(&states.filter(|node| !is_forked(node)).collect::<Vec<_>>()) {
-        true => Err(OperatorError::Refused(
-            "a majority of the voters is reachable and is electing a primary".to_owned(),
-        )),
-        false => Ok(()),
-    }
-}
-
-/// Fails if a force of `own` would abandon client writes that a force of another node would keep.
-async fn check_other_writes(
-    context: &Context,
-    own: &PeerState,
-    peers: &[Inspection],
-) -> Result<(), String> {
-    if let Some(reason) = describe_fork(&context.siblings.lock()) {
-        return Err(reason);
-    }
-    // A backup begins another cluster, which no node of the original would follow.
-    if own.is_backup {
-        return match peers.iter().find(|peer| peer.state.known_commit.is_some()) {
-            Some(peer) => Err(format!(
-                "this node holds a backup, and {} belongs to the original cluster; send FAILOVER FORCE to that node, or restore under another --cluster-name",
-                peer.state.address
-            )),
-            None => Ok(()),
-        };
-    }
-    match &list_nodes_with_other_writes(context, own, peers).await?[..] {
-        [] => Ok(()),
-        addresses => Err(format!(
-            "this node lacks client writes that are on {}; send FAILOVER FORCE to {}, or send FAILOVER FORCE DISCARD to this node to leave those writes in abandoned/",
-            addresses.join(", "),
-            addresses[0]
-        )),
-    }
+    // Of three voters, this follower and the leader of its last entry are a majority.
+    let follows_last_leader = session.is_some_and(|session| {
+        let leader_id = session.get_saved_vote().leader_id;
+        ids.contains(&session.id)
+            && leader_id.node_id != session.id
+            && own.last_log_id.map(|log_id| log_id.leader_id) == Some(leader_id)
+    });
+    addresses.contains(&own.address) && addresses.len() <= 2 + usize::from(follows_last_leader)
 }
 
 fn create_ancestry(
@@ -131,7 +96,7 @@ fn create_ancestry(
     mode: ForceMode,
 ) -> Ancestry {
     let mut ancestry = own.ancestry.clone();
-    ancestry.record_siblings(own.get_history_id(), &context.siblings.lock());
+    ancestry.record_siblings(own.get_history_id(), &context.forks.lock());
     let mut addresses = own.list_related_voters();
     // One of them may have become a voter while this node was down.
     addresses.extend(
@@ -175,10 +140,7 @@ impl Supervisor {
     ) -> Result<ForcedHistory, OperatorError> {
         let context = self.context.clone();
         sleep_until(self.started_at + DISCOVERY_TIME).await;
-        let inspection = inspect_node(&context).await?;
-        let peers = survey_nodes(&context, &inspection).await;
-        check_primary_absence(&peers.iter().chain([&inspection]).collect::<Vec<_>>())?;
-        let own = inspection.state;
+        let (own, peers) = survey_before_force(&context, mode).await?;
         if !own.has_directory {
             let reason = "FAILOVER FORCE needs a node started with --data-dir";
             return Err(OperatorError::Refused(reason.to_owned()));
@@ -190,14 +152,10 @@ impl Supervisor {
         }
         // The new history commits the entries after the commit index, so they must be readable. The
         // preparation can raise that index, and so comes after this check.
-        let bounds = context.log.get_bounds();
-        let mut next_index = bounds.commit_index + 1;
-        while next_index <= bounds.last_index {
-            let entries = (context.log).read_entries(next_index, bounds.last_index, READ_BYTES);
-            next_index += entries.await?.len() as u64;
-        }
+        has_uncommitted_record(&context.log).await?;
+        let writes = find_other_writes(&context, &own, &peers).await;
         if mode == ForceMode::KeepWrites {
-            (check_other_writes(&context, &own, &peers).await).map_err(OperatorError::Refused)?;
+            (self.check_other_writes(&own, &peers, &writes)).map_err(OperatorError::Refused)?;
         }
         context.host.prepare_promotion()?;
         if !is_prepared(&context) {
@@ -207,20 +165,22 @@ impl Supervisor {
         if !context.host.get_state().has_lineage {
             return Err(describe_incomplete_copy());
         }
+        let session = context.get_session();
         self.release_log().await;
         if !context.host.get_state().may_vote {
             return Err(describe_incomplete_copy());
         }
-        let session_id = own.session.map(|session| session.id);
         // Once its entry is in the log, the next formation of this process completes the failover.
-        let result = self.start_forced_group(session_id, &peers, mode).await;
+        let result =
+            (self.start_forced_group(session.as_deref(), &peers, &writes.positions, mode)).await;
         result.map_err(|error| OperatorError::Interrupted(error.to_string()))
     }
 
     async fn start_forced_group(
         &mut self,
-        ended_session_id: Option<SessionId>,
+        ended_session: Option<&Session>,
         peers: &[Inspection],
+        abandoned_positions: &[Range<Position>],
         mode: ForceMode,
     ) -> io::Result<ForcedHistory> {
         let own = self.context.read_peer_state().await?;
@@ -229,7 +189,7 @@ impl Supervisor {
         };
         let new_cluster_id = own.is_backup.then(generate_id);
         // With two voters, nothing was committed without this node's session.
-        let was_in_every_quorum = matches!((&own.voter_sets[..], ended_session_id), ([set], Some(id)) if set.len() <= 2 && set.contains(&id));
+        let was_in_every_quorum = matches!((&own.voter_sets[..], ended_session), ([set], Some(session)) if set.len() <= 2 && set.contains(&session.id));
         let mut ancestry = create_ancestry(&self.context, &own, peers, mode);
         let history = History {
             cluster_id: new_cluster_id.unwrap_or(cluster_id),
@@ -245,8 +205,16 @@ impl Supervisor {
         let terms = peers.iter().map(|peer| peer.state.max_term);
         let term = get_next_generation_term(terms.fold(own.max_term, u64::max));
         let host = &self.context.host;
-        let own_position = (host.read_log_end().await.position).max(host.get_state().max_position);
-        let position = (peers.iter().map(|peer| peer.position)).fold(own_position, Ord::max);
+        let committed_position = host.get_state().max_position;
+        let end_position = (host.read_log_end().await.position).max(committed_position);
+        let own_position = match is_tail_unambiguous(&own, ended_session) {
+            true => end_position,
+            false => committed_position,
+        };
+        ancestry.record_skipped_positions(abandoned_positions);
+        let skipped_end = ancestry.skipped_positions.last().map(|range| range.end);
+        let positions = peers.iter().map(|peer| peer.position).chain(skipped_end);
+        let position = positions.fold(end_position, Ord::max);
         let unix_ms = self.context.get_cluster_unix_ms();
         let skipped_positions =
             compute_skipped_positions(own_position, position, unix_ms, generate_id());
@@ -255,12 +223,15 @@ impl Supervisor {
             "the new history must start after position {position}: it skips {skipped_positions:?}"
         );
         self.context.volatile.lock().forced_position = skipped_positions.end;
-        ancestry.record_skipped_positions(skipped_positions);
+        ancestry.record_skipped_positions(&[skipped_positions]);
+        let log = &self.context.log;
+        let suspends_commits = has_uncommitted_record(log).await?;
         let update = self.context.update_durable_state(|state| {
             self.context.set_force_pending(true);
+            (log.is_commit_suspended).store(suspends_commits, Ordering::SeqCst);
             state.pending_force = Some(PendingForce {
                 history_id: history.id,
-                commit_index: self.context.log.get_bounds().commit_index,
+                commit_index: log.get_bounds().commit_index,
                 previous_state: Some(state.clone().into()),
             });
             // The flags of the latest start predate this node's demotion, so a later start with
@@ -305,6 +276,7 @@ impl Supervisor {
             };
             (context.update_durable_state(|state| *state = *previous_state)).await?;
         }
+        (context.log.is_commit_suspended).store(false, Ordering::SeqCst);
         context.set_force_pending(false);
         Ok(())
     }

@@ -8,23 +8,46 @@ use crate::context::Context;
 use crate::host::LogEnd;
 use crate::peer_state::PeerState;
 use crate::survey::may_be_forced;
+use std::ops::Range;
+use vecgraft_model::Position;
+
+/// For the writes that a sibling accepts until it learns of the fork too.
+const SIBLING_POSITION_MARGIN: u64 = 1 << 16;
 
 /// Updates the siblings of this node from its state `own`, and adds that of `peer` if it leads one.
 /// A leader stores them in its next entry.
 pub fn record_siblings(context: &Context, own: &PeerState, peer: Option<&PeerState>) {
-    let mut siblings = context.siblings.lock();
+    let mut forks = context.forks.lock();
     let leader = peer.filter(|peer| own.is_voter && peer.is_leading() && own.is_sibling(peer));
     if let Some(leader) = leader
-        && (siblings.insert(leader.get_history_id(), leader.voters.clone())).is_none()
+        && (forks
+            .siblings
+            .insert(leader.get_history_id(), leader.voters.clone()))
+        .is_none()
     {
+        forks.positions.extend(list_sibling_positions(own, leader));
         tracing::error!(
             leader.address,
             "found the primary of another forced history"
         );
     }
     let mut ancestry = own.ancestry.clone();
-    ancestry.record_siblings(own.get_history_id(), &siblings);
-    *siblings = ancestry.siblings;
+    ancestry.record_siblings(own.get_history_id(), &forks);
+    forks.siblings = ancestry.siblings;
+    if forks.siblings.is_empty() {
+        forks.positions.clear();
+    }
+}
+
+/// Returns the positions that `sibling` uses from its first force that `own` does not share.
+fn list_sibling_positions(own: &PeerState, sibling: &PeerState) -> Vec<Range<Position>> {
+    let own_ranges = &own.ancestry.skipped_positions;
+    let mut starts = (sibling.ancestry.skipped_positions.iter()).map(|range| range.end);
+    let start = starts.find(|start| own_ranges.iter().all(|range| range.end != *start));
+    start.map_or_else(Vec::new, |start| {
+        let end = sibling.position.unwrap_or_default().max(start).0 + SIBLING_POSITION_MARGIN;
+        sibling.ancestry.list_used_positions(start..Position(end))
+    })
 }
 
 /// Returns `None` without siblings.

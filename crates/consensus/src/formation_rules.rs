@@ -60,7 +60,7 @@ pub fn check_formation(
         // The followers of a leader without a quorum see no reason to act, so the leader must.
         let is_elected = node.session.is_some_and(|session| session.is_elected);
         (
-            node.get_log_rank(),
+            node.get_voter_rank(),
             is_member,
             is_elected,
             !node.needs_following,
@@ -125,12 +125,12 @@ pub fn check_logs(own: &PeerState, peers: &[PeerState]) -> Result<(), String> {
                 "the histories of this node and of {address} were forced independently; send FAILOVER FORCE DISCARD to the node whose data must survive"
             ));
         }
-        if peer.get_log_rank() > own.get_log_rank() && !peer.is_voter {
+        if peer.get_voter_rank() > own.get_log_rank() && !peer.is_voter {
             return Err(format!(
                 "{address} runs as a read replica, but its log is later than any voter's; empty its data directory, or send it FAILOVER FORCE"
             ));
         }
-        if peer.get_log_rank() > own.get_log_rank() {
+        if peer.get_voter_rank() > own.get_log_rank() {
             return Err(format!(
                 "waiting for {address}, which has the latest log, to start an election"
             ));
@@ -177,7 +177,7 @@ pub fn check_commits<'a>(
         let commit = (own.history).and_then(|history| node.find_commit(history.cluster_id));
         if let Some(commit) = commit.filter(|commit| commit.get_rank() > own.get_log_rank()) {
             return Err(format!(
-                "{} knows of later writes than this node's log holds; waiting for the voters {:?}, or for FAILOVER FORCE",
+                "{} knows of later writes than this node's log holds, which may be on an old disk; waiting for the voters {:?}, or for FAILOVER FORCE on the node with those writes",
                 node.address, commit.voters
             ));
         }
@@ -190,9 +190,16 @@ fn check_witnesses(own: &PeerState, peers: &[PeerState], cluster_id: u64) -> Res
     if own.is_restored && !own.is_backup && own.is_alone() {
         return Ok(());
     }
+    // A node that has taken part in a repeated `INIT` has acknowledged no entry of the first either.
+    let is_uncommitted = own.known_commit.is_none() && !own.is_restored;
     let is_witness = |address: &&String| {
-        (peers.iter().chain([own]))
-            .any(|node| node.address == **address && node.is_witness(cluster_id))
+        (peers
+            .iter()
+            .chain([own])
+            .filter(|node| node.address == **address))
+        .any(|node| {
+            node.is_witness(cluster_id) || (is_uncommitted && node.witnessed_cluster_id.is_some())
+        })
     };
     for addresses in &own.address_sets {
         let (witnesses, others): (Vec<_>, Vec<_>) = addresses.iter().partition(is_witness);

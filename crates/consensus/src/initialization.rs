@@ -8,7 +8,7 @@ use crate::context::{Command, Context, PROBE_TIMEOUT};
 use crate::error::OperatorError;
 use crate::formation_rules::{check_logs, check_new_cluster, describe_member};
 use crate::message::{Request, Response};
-use crate::network::describe_failure;
+use crate::network::{Presence, describe_failure};
 use crate::peer_state::PeerState;
 use crate::raft_clock::scale_call_timeout;
 use crate::session::TICK_INTERVAL;
@@ -89,6 +89,14 @@ async fn wait_for_backup(context: &Context) -> Result<(), OperatorError> {
 /// Returns the states of this node and of the other voters, if they may form a new cluster.
 async fn wait_for_voters(context: &Context) -> Result<(PeerState, Vec<PeerState>), OperatorError> {
     let started_at = Instant::now();
+    let is_present = async |address: &str| {
+        // Another node's address is one that the polling node advertises by mistake.
+        context.network.find_advertised_address(address).is_none()
+            && !matches!(
+                context.network.probe_presence(address).await,
+                Presence::Absent
+            )
+    };
     loop {
         let own = context.read_peer_state().await?;
         if own.knows_cluster() {
@@ -113,7 +121,9 @@ async fn wait_for_voters(context: &Context) -> Result<(PeerState, Vec<PeerState>
                     return Err(OperatorError::Refused(describe_member(&peer)));
                 }
                 Ok(peer) if is_required => peers.push(peer),
-                Err(reason) if is_required => failures.push(format!("{address} ({reason})")),
+                Err(reason) if is_required || (is_related && is_present(address).await) => {
+                    failures.push(format!("{address} ({reason})"));
+                }
                 _ => {}
             }
         }
@@ -123,7 +133,7 @@ async fn wait_for_voters(context: &Context) -> Result<(PeerState, Vec<PeerState>
         }
         if started_at.elapsed() >= scale_call_timeout(VOTER_TIMEOUT) {
             return Err(OperatorError::Refused(format!(
-                "INIT needs all of --voters, but these are unreachable: {}",
+                "INIT needs all of --voters and each running node that has contacted this one, but these are unreachable: {}",
                 failures.join(", ")
             )));
         }

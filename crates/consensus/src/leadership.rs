@@ -7,6 +7,7 @@ use crate::context::Context;
 use crate::error::ProposeError;
 use crate::fork::record_siblings;
 use crate::handover::{Plan, hand_over, plan_handover, replace_stalled_leader};
+use crate::pending_force::resume_commits;
 use crate::session::{Leadership, Session, get_contact_timeout};
 use crate::status::Role;
 use openraft::ReadPolicy;
@@ -60,6 +61,7 @@ async fn begin_leadership(context: &Context, session: &Session) -> Result<(), Pr
     }
     let _guard = session.proposal_lock.write().await;
     let (leader_id, first_index) = session.commit_barrier().await?;
+    (resume_commits(context, first_index).await).map_err(|_| ProposeError::NotLeader)?;
     debug_assert!(
         context.log.get_bounds().commit_index >= first_index || context.log.get_failure().is_some(),
         "a leadership must begin after the commit of first_index {first_index}"

@@ -65,7 +65,7 @@ pub fn check_write_quorum(context: &Context) -> Result<(), ProposeError> {
             ProposeError::NotLeader
         });
     };
-    if !context.siblings.lock().is_empty() {
+    if !context.forks.lock().siblings.is_empty() {
         return Err(ProposeError::NotLeader);
     }
     if context.config.requires_durable && session.get_membership().nodes().count() == 1 {

@@ -8,19 +8,22 @@
 //! Invariant: an id is in at most one of a running session, a message and `Session::stopped_sessions`.
 //! It is therefore sent once, returned once, and lost with the session that holds it.
 
-use crate::context::{Context, PROBE_TIMEOUT};
+use crate::context::Context;
 use crate::entry::get_generation;
 use crate::message::{Request, Response, StoppedSession};
 use crate::peer_state::PeerState;
 use crate::raft_clock::scale_call_timeout;
+use crate::session::TICK_INTERVAL;
 use crate::supervisor::Supervisor;
 use std::io;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use vecgraft_model::NodeAddress;
 
 /// The request cannot be repeated, so it outlasts a pause of the other node.
 const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// For a leader that is paused or cut off. It is below the 10 s that a shutdown allows this step.
+const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Keeps the session of the voter at `address` until this node's own session ends.
 pub fn store_session(context: &Context, address: NodeAddress, stopped: StoppedSession) {
@@ -42,7 +45,8 @@ pub fn take_session(context: &Context, peer: &PeerState) -> Option<StoppedSessio
     );
     let is_resumable = peer.last_log_id == Some(stopped.last_log_id)
         // A promise to a later formation ends every id of this generation.
-        && get_generation(peer.max_term) <= stopped.generation
+        && get_generation(peer.max_term)
+            <= (stopped.generation).max(get_generation(stopped.max_term.unwrap_or(0)))
         && session.get_membership().get_node(&stopped.id).is_some();
     is_resumable.then_some(stopped)
 }
@@ -63,6 +67,7 @@ impl Supervisor {
             && let Ok(PeerState {
                 last_log_id: Some(last_log_id),
                 address,
+                max_term,
                 ..
             }) = context.read_peer_state().await
         {
@@ -71,17 +76,23 @@ impl Supervisor {
                 generation: session.generation,
                 vote,
                 last_log_id,
+                max_term: Some(max_term),
             };
-            let channel = session.control_channels.get_channel(leader_address);
-            let duration = scale_call_timeout(PROBE_TIMEOUT);
+            // A standing connection can be stalled or broken after a partition.
+            let channel = context.network.open_channel(leader_address);
+            let duration = scale_call_timeout(RESUMPTION_TIMEOUT);
+            let send_session = async {
+                while channel.call(Request::Ping, duration).await.is_err() {
+                    if context.network.is_connection_refused(leader_address).await {
+                        return;
+                    }
+                    sleep(TICK_INTERVAL).await;
+                }
+                let request = Request::StoreSession(address, stopped);
+                drop(channel.call(request, duration).await);
+            };
             // After a failure, the next process rejoins as after a crash.
-            drop(
-                timeout(
-                    duration,
-                    channel.call(Request::StoreSession(address, stopped), duration),
-                )
-                .await,
-            );
+            drop(timeout(SUSPENSION_TIMEOUT, send_session).await);
         }
     }
 

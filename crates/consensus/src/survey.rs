@@ -1,23 +1,18 @@
-//! Finds the nodes of the cluster, read replicas included, and compares their logs with this one.
-//!
-//! Invariant: a node that has answered the survey and can be forced is never taken to lack later
-//! writes without saying so.
+//! Finds the nodes of the cluster, read replicas included.
 
 use crate::addresses::Addresses;
 use crate::context::{Context, PROBE_TIMEOUT};
 use crate::message::{Inspection, Request, Response};
-use crate::network::{CallResult, describe_failure};
+use crate::network::{CallResult, Presence, describe_failure};
 use crate::peer_state::PeerState;
 use crate::raft_clock::scale_call_timeout;
 use futures_util::StreamExt;
-use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 use vecgraft_model::NodeAddress;
 
-/// The other node may have to read its whole log, or to finish loading a checkpoint.
-const COMPARISON_TIMEOUT: Duration = Duration::from_secs(30);
 /// A node without a primary polls each of its seeds and voters twice in this time, which makes it known.
 pub const DISCOVERY_TIME: Duration = Duration::from_millis(250);
 
@@ -34,6 +29,9 @@ pub fn may_be_forced(context: &Context, own: &PeerState) -> bool {
 }
 
 pub async fn inspect_node(context: &Context) -> io::Result<Inspection> {
+    // In this order, a force that ends meanwhile shows as a leader.
+    let is_forcing = context.volatile.lock().is_forcing;
+    let is_force_pending = is_forcing || context.is_force_pending();
     let state = context.read_peer_state().await?;
     let mut addresses = state.list_related_voters();
     addresses.extend(context.config.seed_addresses.iter().cloned());
@@ -43,7 +41,7 @@ pub async fn inspect_node(context: &Context) -> io::Result<Inspection> {
         addresses,
         position: context.host.get_state().max_position,
         may_be_forced: may_be_forced(context, &state),
-        is_force_pending: context.is_force_pending(),
+        is_force_pending,
         state,
     })
 }
@@ -66,65 +64,66 @@ pub async fn call_any_node(
     }
 }
 
-/// Returns the other nodes of this cluster that answer, of all that `own` or any of them knows of.
-pub async fn survey_nodes(context: &Context, own: &Inspection) -> Vec<Inspection> {
-    let inspect_address =
-        async |address: NodeAddress| call_any_node(context, &address, || Request::Inspect).await;
-    let mut asked_addresses = Addresses::from([own.state.address.clone()]);
-    let mut new_addresses = own.addresses.clone();
-    let (mut calls, mut nodes) = (FuturesUnordered::new(), Vec::<Inspection>::new());
-    loop {
-        let addresses = &new_addresses - &asked_addresses;
-        calls.extend(addresses.into_iter().map(inspect_address));
-        asked_addresses.append(&mut new_addresses);
-        let Some(result) = calls.next().await else {
-            return nodes;
-        };
-        if let Ok(Response::Inspection(node)) = result
-            && !node.state.conflicts_with(own.state.history)
-            && (nodes.iter().chain([own])).all(|other| other.state.address != node.state.address)
-        {
-            new_addresses.clone_from(&node.addresses);
-            nodes.push(*node);
-        }
-    }
+/// The other nodes of this cluster, of all addresses that this node or any of them knows of.
+#[derive(Default)]
+pub struct Survey {
+    pub nodes: Vec<Inspection>,
+    /// A process exists at each of these addresses, but has not answered.
+    pub silent_addresses: Addresses,
+    /// Why each of these nodes has refused the handshake or the request.
+    pub refusals: BTreeMap<NodeAddress, String>,
 }
 
-/// Returns those of `nodes` that can be forced and have client writes that the log of `own` lacks,
-/// the latest log first.
-pub async fn list_nodes_with_other_writes(
-    context: &Context,
-    own: &PeerState,
-    nodes: &[Inspection],
-) -> Result<Vec<NodeAddress>, String> {
-    let candidates = (nodes.iter()).filter(|node| node.may_be_forced && !node.state.is_backup);
-    let mut peers: Vec<_> = candidates.map(|node| &node.state).collect();
-    if peers.is_empty() {
-        return Ok(Vec::new());
-    }
-    peers.sort_by_key(|peer| std::cmp::Reverse(peer.get_log_rank()));
-    let end = &context.host.read_log_end().await;
-    let comparisons = peers.into_iter().map(|peer| async move {
-        // As in Raft: a later leader of the same group has every entry that was committed before.
-        let is_outvoted = own.history == peer.history
-            && own.voters.contains(&peer.address)
-            && own.last_log_id > peer.last_log_id;
-        let request = Request::CompareLog {
-            end: end.clone(),
-            includes_uncommitted: !is_outvoted,
+impl Survey {
+    /// Adds each answer as it arrives. Only with `probes_presence` does it tell a silent or refusing
+    /// node from an absent one.
+    pub async fn inspect_nodes(
+        &mut self,
+        context: &Context,
+        own: &Inspection,
+        probes_presence: bool,
+    ) {
+        let create_request = || Request::Inspect {
+            sender: probes_presence.then(|| own.state.address.clone()),
+            coordinator: None,
         };
-        let channel = context.network.open_channel(&peer.address);
-        match channel.call(request, COMPARISON_TIMEOUT).await {
-            Ok(Response::HasOtherWrites(has_writes)) => {
-                Ok(has_writes.then(|| peer.address.clone()))
+        let inspect_address = async |address: NodeAddress| {
+            let presence = match probes_presence {
+                true => context.network.probe_presence(&address).await,
+                false => Presence::Responsive,
+            };
+            let result = match presence {
+                Presence::Absent => None,
+                Presence::Silent => Some(Err(String::new())),
+                Presence::Refusing(reason) => Some(Ok(Response::Refused(reason))),
+                Presence::Responsive => {
+                    Some(call_any_node(context, &address, create_request).await)
+                }
+            };
+            (address, result)
+        };
+        let mut asked_addresses = Addresses::from([own.state.address.clone()]);
+        let (mut new_addresses, mut calls) = (own.addresses.clone(), FuturesUnordered::new());
+        loop {
+            let addresses = &new_addresses - &asked_addresses;
+            calls.extend(addresses.into_iter().map(inspect_address));
+            asked_addresses.append(&mut new_addresses);
+            match calls.next().await {
+                None => return,
+                Some((_, None)) => {}
+                Some((_, Some(Ok(Response::Inspection(node))))) => {
+                    let is_new = (self.nodes.iter().chain([own]))
+                        .all(|other| other.state.address != node.state.address);
+                    if is_new && !node.state.conflicts_with(own.state.history) {
+                        new_addresses.clone_from(&node.addresses);
+                        self.nodes.push(*node);
+                    }
+                }
+                Some((address, Some(Err(_)))) => drop(self.silent_addresses.insert(address)),
+                Some((address, Some(result))) => {
+                    self.refusals.insert(address, describe_failure(result));
+                }
             }
-            result => Err(format!(
-                "cannot compare this node's log with that of {}: {}; try again",
-                peer.address,
-                describe_failure(result)
-            )),
         }
-    });
-    let addresses = try_join_all(comparisons.collect::<Vec<_>>()).await?;
-    Ok(addresses.into_iter().flatten().collect())
+    }
 }

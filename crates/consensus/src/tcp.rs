@@ -6,7 +6,7 @@
 use crate::context::Context;
 use crate::handler::handle_request;
 use crate::message::{RaftRequest, Request, Response};
-use crate::network::{CallResult, Channel, Network};
+use crate::network::{CallResult, Channel, Network, Presence};
 use crate::raft_clock::scale_call_timeout;
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, try_join};
@@ -17,6 +17,7 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -68,6 +69,40 @@ impl Network for TcpNetwork {
         Box::pin(async {
             let result = self.transport.connect(address, Service::Consensus).await;
             matches!(result, Err(TransportError::Io(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
+        })
+    }
+
+    fn probe_presence<'a>(&'a self, address: &'a str) -> BoxFuture<'a, Presence> {
+        use TransportError::{Closed, ClusterNameMismatch, HandshakeTimeout, InvalidPreamble, Io};
+        Box::pin(async move {
+            // A handshake's timeout does not say whether the host has accepted the connection.
+            let socket = timeout(
+                scale_call_timeout(CONNECT_TIMEOUT),
+                TcpStream::connect(address),
+            );
+            if !matches!(socket.await, Ok(Ok(_))) {
+                return Presence::Absent;
+            }
+            match (self
+                .transport
+                .connect_to_any_node(address, Service::Consensus))
+            .await
+            {
+                Ok(_) => Presence::Responsive,
+                Err(HandshakeTimeout { .. }) => Presence::Silent,
+                // A proxy closes the connection if no process is behind it. TLS reports invalid data.
+                Err(Io(error)) if error.kind() != io::ErrorKind::InvalidData => Presence::Absent,
+                // A cluster without a name can adopt one while this node is down.
+                Err(
+                    Closed
+                    | InvalidPreamble { .. }
+                    | ClusterNameMismatch {
+                        actual: Some(_),
+                        expected: Some(_),
+                    },
+                ) => Presence::Absent,
+                Err(error) => Presence::Refusing(error.to_string()),
+            }
         })
     }
 

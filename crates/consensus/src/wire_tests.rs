@@ -75,6 +75,7 @@ fn create_peer_state(bit_index: u8) -> Box<PeerState> {
         voters: create_addresses("f:1"),
         voter_sets: vec![[3, 18].into()],
         address_sets: vec![create_addresses("g:1")],
+        position: None,
     })
 }
 
@@ -87,6 +88,7 @@ fn create_stopped_session() -> StoppedSession {
             node_id: 3,
         },
         last_log_id: create_log_id(5, 6, 7),
+        max_term: None,
     }
 }
 
@@ -141,14 +143,20 @@ fn keep_the_requests_of_version_4() {
     for (name, request) in [
         ("Probe", Request::Probe(Some("a:1".into()))),
         ("Announce", Request::Announce(create_peer_state(0))),
-        ("Claim", Request::Claim(create_peer_state(1))),
+        ("Claim", Request::Claim(create_peer_state(1), None)),
         ("Join", Request::Join(create_peer_state(2))),
         ("Prepare", Request::Prepare(formation.into())),
         (
             "RemoveVoters",
             Request::RemoveVoters(create_addresses("a:1")),
         ),
-        ("Inspect", Request::Inspect),
+        (
+            "Inspect",
+            Request::Inspect {
+                sender: None,
+                coordinator: None,
+            },
+        ),
         (
             "CompareLog",
             Request::CompareLog {
@@ -209,7 +217,7 @@ fn keep_the_responses_of_version_4() {
         ),
         ("State", Response::State(Box::default())),
         ("Inspection", Response::Inspection(inspection.into())),
-        ("HasOtherWrites", Response::HasOtherWrites(true)),
+        ("HasOtherWrites", Response::HasOtherWrites(true, None)),
         ("Refused", Response::Refused("reason".into())),
         ("Pong", Response::Pong),
         ("Session", Response::Session(Some(create_stopped_session()))),

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use tokio::time::{sleep, sleep_until};
 use vecgraft_consensus::{LogEnd, PeerState, Role};
 use vecgraft_lifecycle::{POLL_INTERVAL, PrimaryView};
-use vecgraft_model::{HistoryRelation, NodeAddress, NodeRole, Position};
+use vecgraft_model::{HistoryRelation, Lineage, NodeAddress, NodeRole, Position};
 use vecgraft_transport::{PeerConnection, Service, TransportError};
 
 /// Beyond the round trip.
@@ -154,6 +154,8 @@ async fn find_primary(
                     let nonce = redirect.status.history_point.map(|point| point.nonce);
                     *context.topology.old_disk_nonce.lock() = nonce;
                     report_problem(context, &address, &PollError::OldDisk);
+                } else if redirect.has_old_disk && get_cluster_id(context).is_some() {
+                    report_problem(context, &address, &PollError::OtherCluster);
                 }
                 new_addresses = record_redirect(context, *redirect);
                 candidates.extend(new_addresses.iter().cloned());
@@ -352,14 +354,14 @@ async fn create_view(
 }
 
 impl PrimaryLink {
-    /// Tells `primary` that it has lost writes. The next probe repeats a claim that fails.
-    async fn send_claim(&mut self, context: &Context, primary: &PrimaryView) {
-        let status = context.get_consensus_status();
-        if status.role == Role::ReadReplica && !status.is_fenced {
+    /// Tells the primary with `lineage` that it has lost writes. The next probe repeats a claim that fails.
+    async fn send_claim(&mut self, context: &Context, lineage: &Lineage) {
+        if !context.get_consensus_status().is_fenced {
             let claim = Some(Claim {
                 address: context.config.address.clone(),
-                nonce: primary.lineage.get_latest_nonce(),
+                nonce: lineage.get_latest_nonce(),
                 voters: context.get_consensus().list_committed_voters(),
+                state: context.get_consensus().read_peer_state().await,
             });
             let poll = Poll {
                 claim,
@@ -420,11 +422,14 @@ impl PrimaryLink {
             }
             Some(HistoryRelation::Diverged { fork_position }) => {
                 if history.is_some_and(|(lineage, _)| !view.is_forced_after(&lineage)) {
-                    self.send_claim(context, &view).await;
+                    self.send_claim(context, &view.lineage).await;
                 }
                 return Err(PollError::Diverged(fork_position));
             }
-            Some(HistoryRelation::OtherCluster) => return Err(PollError::OtherCluster),
+            Some(HistoryRelation::OtherCluster) => {
+                self.send_claim(context, &view.lineage).await;
+                return Err(PollError::OtherCluster);
+            }
             Some(HistoryRelation::Superseded { fork_position }) => {
                 let last_position = history.map_or(fork_position, |(_, position)| position);
                 let mut positions = context.topology.abandoned_positions.lock();

@@ -24,7 +24,7 @@ pub(super) struct Poll {
     pub claim: Option<Claim>,
 }
 
-/// A read replica holds committed writes that the history in the last reply lacks.
+/// A node holds committed writes that the history in the last reply lacks.
 #[derive(Encode, Decode)]
 pub(super) struct Claim {
     #[n(0)]
@@ -35,6 +35,9 @@ pub(super) struct Claim {
     /// The voters that committed the last of these writes.
     #[n(2)]
     pub voters: Vec<NodeAddress>,
+    /// Release 0.4.0 sends none, and claims only as a read replica.
+    #[n(3)]
+    pub state: Option<PeerState>,
 }
 
 #[derive(Clone, Encode, Decode)]

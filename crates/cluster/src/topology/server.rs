@@ -8,7 +8,7 @@ use crate::context::Context;
 use futures_util::future::BoxFuture;
 use std::time::{Duration, Instant};
 use tokio::time::timeout;
-use vecgraft_consensus::Role;
+use vecgraft_consensus::{PeerState, Role};
 use vecgraft_model::{Cursor, LogIndex, NodeAddress};
 use vecgraft_transport::PeerConnection;
 
@@ -62,7 +62,12 @@ async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: 
         (poll.claim, &history, role)
         && claim.nonce == lineage.get_latest_nonce()
     {
-        (context.get_consensus()).report_lost_writes(leadership_id, claim.address, claim.voters);
+        let claimant = claim.state.unwrap_or_else(|| PeerState {
+            address: claim.address,
+            voters: claim.voters.into_iter().collect(),
+            ..PeerState::default()
+        });
+        (context.get_consensus()).report_lost_writes(leadership_id, claimant);
     }
     let mut is_history_complete = false;
     if let Some((lineage, _)) = &history

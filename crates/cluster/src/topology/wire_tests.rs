@@ -88,6 +88,7 @@ fn keep_the_messages_of_version_4() {
             address: "c:1".into(),
             nonce: Some(7),
             voters: vec!["d:1".into()],
+            state: None,
         }),
     };
     encodings.add_message("Poll", poll);

@@ -79,6 +79,10 @@ impl Checker {
         *had_record |= has_record;
     }
 
+    pub fn record_irrevocable_force(&mut self, history: u64) {
+        (self.forces.entry(history)).and_modify(|(_, has_record)| *has_record = true);
+    }
+
     /// True if a force has taken effect on a log of `history`, or has discarded other histories.
     pub fn is_superseded(&self, history: u64) -> bool {
         (self.forces.range(history + 1..)).any(|(id, (process_id, has_record))| {

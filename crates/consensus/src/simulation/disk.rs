@@ -28,6 +28,8 @@ pub struct DiskImage {
     synced_index: LogIndex,
     commit_index: LogIndex,
     synced_commit_index: LogIndex,
+    /// The last record that the host may have shown, or written to its vector files.
+    applied_record_index: LogIndex,
     has_failed: bool,
     rewrite_count: u64,
     /// Reading this entry fails.
@@ -117,6 +119,7 @@ impl DiskImage {
             .truncate(self.entries.len() - draw_number(0..unsynced_count + 1));
         image.synced_index = image.get_last_index();
         image.commit_index = self.synced_commit_index.min(image.synced_index);
+        image.applied_record_index = self.applied_record_index.min(image.synced_index);
         image.has_failed = false;
         image
     }
@@ -188,6 +191,7 @@ impl Disk {
             image.synced_index = image.purged_index;
             image.commit_index = image.purged_index;
             image.synced_commit_index = image.purged_index;
+            image.applied_record_index = 0;
         });
     }
 
@@ -238,6 +242,22 @@ impl Disk {
             }
         });
         Ok(())
+    }
+
+    /// Only a force that inherits an uncommitted record may take effect before its own first one.
+    fn record_irrevocable_force(&self, state_bytes: &[u8]) {
+        let state = DurableState::decode(state_bytes).unwrap().unwrap();
+        let image = self.image.lock();
+        if let Some(force) = state.pending_force
+            && let Some(entry) = image.get_entry(force.commit_index)
+            && decode_header(entry).history.id == force.history_id
+            && (image.entries.iter())
+                .any(|entry| entry.index > image.commit_index && !entry.record.is_empty())
+        {
+            self.checker
+                .lock()
+                .record_irrevocable_force(force.history_id);
+        }
     }
 
     fn check_failure(&self) -> io::Result<()> {
@@ -314,12 +334,21 @@ impl EntryLog for Disk {
                 if !checker.unchecked_nodes.contains(&self.node) {
                     checker.check_commit(self.node, entry, history);
                 }
+                if !entry.record.is_empty() {
+                    image.applied_record_index = entry.index;
+                }
             }
         });
     }
 
     fn lower_commit_index(&self, index: LogIndex) {
         self.update_image(|image| {
+            assert!(
+                index >= image.applied_record_index,
+                "safety: node {} takes back the commit of record {}",
+                self.node,
+                image.applied_record_index
+            );
             image.commit_index = index.clamp(image.purged_index, image.commit_index);
             image.synced_commit_index = image.synced_commit_index.min(image.commit_index);
         });
@@ -408,6 +437,7 @@ impl StateFile for Disk {
         Box::pin(async move {
             self.wait_for_io().await;
             self.check_failure()?;
+            self.record_irrevocable_force(&bytes);
             self.image.lock().state_bytes = Some(bytes);
             self.wait_for_io().await;
             Ok(())

@@ -8,7 +8,7 @@ use super::scenarios::{create_settings, expect_no_writes, run_scenario};
 use super::world::World;
 use crate::handler::handle_request;
 use crate::message::Request;
-use crate::{ForceMode, Role};
+use crate::{ForceMode, PeerState, Role};
 use futures_util::FutureExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,7 +18,16 @@ fn list_leading_nodes(world: &World) -> Vec<usize> {
     (world.list_leaders().iter().map(|leader| leader.node)).collect()
 }
 
-fn is_fenced(world: &World, node: usize) -> bool {
+/// Returns a read replica as the claim of release 0.4.0 describes it.
+pub fn create_claimant(voter: &str) -> PeerState {
+    PeerState {
+        address: "replica".into(),
+        voters: [voter.into()].into(),
+        ..PeerState::default()
+    }
+}
+
+pub fn is_fenced(world: &World, node: usize) -> bool {
     let process = world.get_process(node).unwrap();
     process
         .get_consensus()
@@ -121,7 +130,7 @@ fn fence_a_lone_primary_only_for_writes_that_its_address_has_committed() {
         let send_claim = |voter: &str| {
             let process = world.get_process(0).unwrap();
             let consensus = process.get_consensus();
-            consensus.report_lost_writes(leadership_id, "replica".into(), vec![voter.into()]);
+            consensus.report_lost_writes(leadership_id, create_claimant(voter));
         };
         send_claim("copy");
         world.wait_for_writes(100).await;
@@ -143,7 +152,7 @@ async fn send_foreign_claim(world: &World, node: usize, voters: &[usize]) {
             commit.history.cluster_id ^= 1;
             commit.voters.clone_from(&claimant.voters);
             claimant.history = Some(commit.history);
-            handle_request(&consensus.context, Request::Claim(claimant.into())).await;
+            handle_request(&consensus.context, Request::Claim(claimant.into(), None)).await;
         })
     });
     claim.await.unwrap();

@@ -4,7 +4,7 @@
 use super::host::{Event, Lifecycle, Process};
 use super::scheduler::{draw_bool, draw_duration, draw_number, run_in};
 use super::store::Store;
-use super::world::Defect;
+use super::world::{Defect, parse_address};
 use crate::LogEnd;
 use crate::storage::EntryLog;
 use std::sync::{Arc, Weak};
@@ -45,9 +45,24 @@ impl Process {
     pub async fn run_polls(self: Arc<Self>) {
         loop {
             let primary = self.poll_primary().await;
+            if primary.is_none() {
+                self.poll_voters();
+            }
             self.memory.lock().primary = primary.map(|(leader, view)| (leader, Arc::new(view)));
             self.handle_event(Event::Tick);
             sleep(draw_duration(20..80)).await;
+        }
+    }
+
+    /// A poll makes its sender known, also to a node that does not lead.
+    fn poll_voters(&self) {
+        let voters = self.get_consensus().list_committed_voters();
+        let nodes = voters.iter().map(|address| parse_address(address));
+        let reachable_nodes = nodes.filter(|node| self.world.is_reachable(self.node, *node));
+        for process in reachable_nodes.filter_map(|node| self.world.get_process(node)) {
+            if let Some(consensus) = process.consensus.get() {
+                consensus.record_nodes([&self.world.addresses[self.node]]);
+            }
         }
     }
 
@@ -56,7 +71,12 @@ impl Process {
             .find_leader()
             .filter(|leader| leader.node != self.node && !leader.is_forced_history_pending())?;
         let (send_time, own) = (Instant::now().into_std(), self.get_lifecycle());
-        let crate::Role::Leader { first_index, .. } = leader.get_role() else {
+        let crate::Role::Leader {
+            first_index,
+            leadership_id,
+            ..
+        } = leader.get_role()
+        else {
             return None;
         };
         let lifecycle =
@@ -111,6 +131,10 @@ impl Process {
             .get_local_history()
             .map(|(lineage, position)| view.relate_history(lineage, position));
         if let Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster) = relation {
+            let (lineage, _) = own.get_local_history()?;
+            if !view.is_forced_after(lineage) && !self.has_defect(Defect::ForgetFormerVoters) {
+                self.send_claim(leader, leadership_id).await;
+            }
             return None;
         }
         if confirmed_index.is_some() && !own.has_abandoned_log(&view) {
@@ -120,6 +144,14 @@ impl Process {
                 .add_sample(send_time, commit_index, applied_index);
         }
         Some((leader, view))
+    }
+
+    /// As in the node, only a leader that a quorum confirms after the poll has lost writes.
+    async fn send_claim(&self, leader: Weak<Process>, leadership_id: u64) -> Option<()> {
+        let claimant = self.get_consensus().read_peer_state().await?;
+        confirm_commit_index(leader.upgrade().filter(|_| !claimant.is_fenced)?).await?;
+        (leader.upgrade()?.get_consensus()).report_lost_writes(leadership_id, claimant);
+        Some(())
     }
 
     /// Waits for the next round of following, and returns the primary if it is reachable.

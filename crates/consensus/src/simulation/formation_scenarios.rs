@@ -1,6 +1,7 @@
 //! Scripted restarts in which too few voters remember the cluster, each with its planted defect.
 
 use super::disk::DiskImage;
+use super::fencing_scenarios::create_claimant;
 use super::scenarios::{create_settings, expect_no_writes, run_scenario, try_scenario};
 use super::scheduler::{draw_duration, run_simulation};
 use super::world::{Defect, Settings, World};
@@ -119,7 +120,9 @@ async fn restart_the_first_node_from_before_the_growth(world: Arc<World>, _: usi
     world.check_recovery(0).await;
     world.faults.lock().changed_flags.insert(0, vec![0, 1, 2]);
     world.list_nodes().for_each(|node| world.crash_node(node));
-    world.start_node(1);
+    // All flags answer, but the later voters can form no group that would admit the first.
+    world.faults.lock().cut_links.extend([(1, 2), (2, 1)]);
+    (1..3).for_each(|node| world.start_node(node));
     sleep(Duration::from_secs(1)).await;
     world.replace_disk(0, image);
     world.start_node(0);
@@ -373,8 +376,8 @@ fn ignore_a_claim_on_an_earlier_leadership_or_on_one_of_several_voters() {
                     panic!("expected a leader, found {role:?}");
                 };
                 let claimed_id = leadership_id - u64::from(world.settings.voter_count == 1);
-                let voters = vec![world.addresses[leader].clone()];
-                (process.get_consensus()).report_lost_writes(claimed_id, "replica".into(), voters);
+                let claimant = create_claimant(&world.addresses[leader]);
+                (process.get_consensus()).report_lost_writes(claimed_id, claimant);
                 sleep(OBSERVATION_PERIOD).await;
                 assert_eq!(world.get_role(leader), role);
             },

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
-fn check_scenario<F>(settings: Settings, defect: Defect, scenario: fn(Arc<World>, usize) -> F)
+pub fn check_scenario<F>(settings: Settings, defect: Defect, scenario: fn(Arc<World>, usize) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
@@ -19,7 +19,7 @@ where
     expect_safety_failure(settings, defect, scenario);
 }
 
-async fn try_removal(world: &World, nodes: &[usize]) -> Result<(), OperatorError> {
+pub async fn try_removal(world: &World, nodes: &[usize]) -> Result<(), OperatorError> {
     let addresses = nodes.iter().map(|node| world.addresses[*node].clone());
     let leader = world.list_leaders()[0].node;
     remove_voters(world, leader, addresses.collect())

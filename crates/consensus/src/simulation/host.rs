@@ -212,11 +212,7 @@ impl Process {
         if self.disk.checker.lock().unchecked_nodes.contains(&node) {
             return;
         }
-        // A force commits the last entries of the former history as its own.
-        let history = match self.get_consensus().is_force_pending() {
-            true => self.get_history(),
-            false => store.get_history(),
-        };
+        let history = store.get_history();
         assert!(
             store.is_exact(),
             "safety: node {node} serves an unverified store"

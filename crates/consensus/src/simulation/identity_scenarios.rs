@@ -73,19 +73,21 @@ fn wait_with_an_old_disk_for_the_silent_voters_of_the_flag() {
 #[test]
 fn wait_for_no_removed_voter_that_only_the_state_or_only_the_log_records() {
     async fn restart_primary(world: Arc<World>, _: usize) {
-        add_voter(&world, 1).await;
+        add_voter(&world, 2).await;
         sleep(SETTLING_PERIOD).await;
-        remove_voter(&world, 1).await;
+        remove_voter(&world, 2).await;
         sleep(OBSERVATION_PERIOD).await;
         crash_nodes(&world);
-        if world.settings.retained_entry_count > 0 {
-            (world.disks[0].image.lock()).update_state(|state| state.seen_voters.clear());
+        for node in 0..2 {
+            if world.settings.retained_entry_count > 0 {
+                (world.disks[node].image.lock()).update_state(|state| state.seen_voters.clear());
+            }
+            (world.faults.lock().changed_flags).insert(node, vec![0, 1, 2]);
+            world.start_node(node);
         }
-        world.faults.lock().changed_flags.insert(0, vec![0, 1]);
-        world.start_node(0);
         world.wait_for_writes(1).await;
     }
-    let mut settings = create_settings(1, 1);
+    let mut settings = create_settings(2, 1);
     run_scenario(settings, restart_primary);
     settings.retained_entry_count = 0;
     run_scenario(settings, restart_primary);

@@ -14,6 +14,7 @@ mod checker;
 mod disk;
 mod disk_scenarios;
 mod distance_scenarios;
+mod evidence_scenarios;
 mod fencing_scenarios;
 mod follower;
 mod formation_scenarios;

@@ -140,10 +140,7 @@ impl FaultInjector {
             0 => world.spawn_init(other),
             1 if is_read_replica(&world, other) => self.clone_disk(node, other),
             2 if world.faults.lock().neighbor.strong_count() == 0 => {
-                // Before `INIT`, nothing tells the voters from empty ones of a neighbor with their name.
-                let kind_count = 2 + usize::from(world.checker.lock().cluster_id.is_some());
-                let kind = [Neighbor::Empty, Neighbor::New, Neighbor::SameName]
-                    [draw_number(0..kind_count)];
+                let kind = [Neighbor::Empty, Neighbor::New, Neighbor::SameName][draw_number(0..3)];
                 world.crash_node(other);
                 spawn_in(ROOT_PROCESS, async move {
                     run_neighbor(&world, &[other], kind, draw_duration(500..4000)).await;
@@ -267,10 +264,6 @@ impl FaultInjector {
             5..=7 => {
                 let mut image = world.copy_disk(node);
                 match draw_number(0..5) {
-                    // The coordinator of `INIT` has the only log, which might hold commits.
-                    3 | 4 if world.checker.lock().cluster_id.is_none() => {
-                        image = DiskImage::default()
-                    }
                     3 => image.damage_entry(draw_number(0..3) as u64),
                     4 => image.damage_entry(draw_number(0..300) as u64),
                     0 => image.damage_state_file(),
@@ -348,32 +341,6 @@ impl FaultInjector {
             };
             tracing::info!(leader, target, ?result, "FAULT: operator command");
         });
-    }
-}
-
-/// A clone can hold an uncommitted entry that its original has lost in a crash. The voters then form
-/// no group, and ask the operator to empty that directory.
-async fn empty_blocking_clones(world: Arc<World>) {
-    sleep(Duration::from_secs(20)).await;
-    let list_contexts = || {
-        (world.list_nodes()).filter_map(|node| {
-            Some((
-                node,
-                world.get_process(node)?.consensus.get()?.context.clone(),
-            ))
-        })
-    };
-    for (node, context) in list_contexts() {
-        let request = format!(
-            "{} runs as a read replica, but its log is later",
-            context.config.address
-        );
-        if context.get_durable_state().moved_from.is_some()
-            && list_contexts().any(|(_, other)| other.status.borrow().detail.starts_with(&request))
-        {
-            world.replace_disk(node, DiskImage::default());
-            world.start_node(node);
-        }
     }
 }
 
@@ -455,7 +422,6 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
         resolve_forks(&world).await;
         min_history = u64::MAX;
     }
-    spawn_in(ROOT_PROCESS, empty_blocking_clones(world.clone()));
     world.check_recovery(min_history).await;
     format!("{:?}", world.outcomes.lock())
 }

@@ -1,0 +1,135 @@
+//! Decides from the other nodes whether `FAILOVER FORCE` may proceed.
+//!
+//! Invariants: a force is visible to others before it surveys them, so of two simultaneous forces that
+//! reach each other at most one proceeds. A refusal or an accepted connection shows that a node exists.
+
+use crate::context::Context;
+use crate::error::OperatorError;
+use crate::fork::describe_fork;
+use crate::formation_rules::has_running_quorum;
+use crate::log_comparison::OtherWrites;
+use crate::message::Inspection;
+use crate::peer_state::PeerState;
+use crate::session::TICK_INTERVAL;
+use crate::status::ForceMode;
+use crate::supervisor::Supervisor;
+use crate::survey::{Survey, inspect_node};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// For a silent process to answer, or for the force of another node to end.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns the state of this node, and the other nodes that have answered.
+pub async fn survey_before_force(
+    context: &Context,
+    mode: ForceMode,
+) -> Result<(PeerState, Vec<Inspection>), OperatorError> {
+    let deadline = Instant::now() + ANSWER_TIMEOUT;
+    loop {
+        let own = inspect_node(context).await?;
+        let mut survey = Survey::default();
+        survey.inspect_nodes(context, &own, true).await;
+        let states: Vec<_> = (survey.nodes.iter().chain([&own]).map(|node| &node.state)).collect();
+        check_primary_absence(context, &states)?;
+        let may_wait = Instant::now() < deadline;
+        let get_rank = |node: &PeerState| (node.get_log_rank(), node.address.clone());
+        let contenders = survey.nodes.iter().filter(|node| node.is_force_pending);
+        match contenders.map(|node| get_rank(&node.state)).max() {
+            // It withdraws unless its survey has missed this force.
+            Some(rank) if may_wait && rank < get_rank(&own.state) => {}
+            Some((_, address)) => {
+                let reason = format!("{address} is reachable and is executing FAILOVER FORCE");
+                return Err(OperatorError::Refused(reason));
+            }
+            None if mode == ForceMode::DiscardWrites => return Ok((own.state, survey.nodes)),
+            None if may_wait && !survey.silent_addresses.is_empty() => {}
+            None => {
+                check_failures(context, &survey, &states).map_err(OperatorError::Refused)?;
+                return Ok((own.state, survey.nodes));
+            }
+        }
+        sleep(TICK_INTERVAL).await;
+    }
+}
+
+/// Fails if one of `nodes` accepts writes, or soon will. A history that has met a sibling does not.
+fn check_primary_absence(context: &Context, nodes: &[&PeerState]) -> Result<(), OperatorError> {
+    let is_forked = |node: &PeerState| {
+        (nodes.iter())
+            .any(|other| other.history == node.history && !other.ancestry.siblings.is_empty())
+    };
+    let is_primary = |node: &&&PeerState| {
+        (node.address == context.config.address && context.is_force_pending())
+            || (node.is_leading() && !is_forked(node))
+    };
+    if let Some(node) = nodes.iter().find(is_primary) {
+        let address = node.address.clone();
+        return Err(OperatorError::PrimaryIsReachable { address });
+    }
+    let unforked_nodes = nodes.iter().copied().filter(|node| !is_forked(node));
+    match has_running_quorum(&unforked_nodes.collect::<Vec<_>>()) {
+        true => Err(OperatorError::Refused(
+            "a majority of the voters is reachable and is electing a primary".to_owned(),
+        )),
+        false => Ok(()),
+    }
+}
+
+/// Fails for a node that has refused, and for a silent voter. A silent read replica holds no write that
+/// a client was promised there, so it counts as down after `ANSWER_TIMEOUT`.
+fn check_failures(context: &Context, survey: &Survey, nodes: &[&PeerState]) -> Result<(), String> {
+    let is_voter = |address: &&String| {
+        context.config.voters.contains(address)
+            || (nodes.iter()).any(|node| node.list_related_voters().contains(*address))
+    };
+    let silent_voters = (survey.silent_addresses.iter().filter(is_voter))
+        .map(|address| (address, "it accepts connections, but does not answer"));
+    let refusals = (survey.refusals.iter()).map(|(address, reason)| (address, reason.as_str()));
+    refusals.chain(silent_voters).next().map_or(Ok(()), |(address, reason)| {
+        Err(format!(
+            "{address} may have client writes that this node lacks, and cannot be compared with it ({reason}); repair or stop that node, or send FAILOVER FORCE DISCARD"
+        ))
+    })
+}
+
+impl Supervisor {
+    /// Fails if a force of `own` would abandon client writes that a force of another node would keep.
+    pub fn check_other_writes(
+        &mut self,
+        own: &PeerState,
+        peers: &[Inspection],
+        writes: &OtherWrites,
+    ) -> Result<(), String> {
+        if let Some(reason) = describe_fork(&self.context.forks.lock().siblings) {
+            return Err(reason);
+        }
+        // A backup begins another cluster, which no node of the original would follow.
+        if own.is_backup {
+            return match peers.iter().find(|peer| peer.state.known_commit.is_some()) {
+                Some(peer) => Err(format!(
+                    "this node holds a backup, and {} belongs to the original cluster; send FAILOVER FORCE to that node, or restore under another --cluster-name",
+                    peer.state.address
+                )),
+                None => Ok(()),
+            };
+        }
+        writes.failure.clone().map_or(Ok(()), Err)?;
+        // A node that an earlier comparison has named keeps its writes while it is out of reach.
+        let (compared_log_id, addresses) = &mut self.nodes_with_other_writes;
+        addresses.retain(|address| {
+            *compared_log_id == own.last_log_id
+                && peers.iter().all(|peer| peer.state.address != *address)
+        });
+        addresses.splice(..0, writes.addresses.iter().cloned());
+        *compared_log_id = own.last_log_id;
+        match &addresses[..] {
+            [] => Ok(()),
+            addresses => Err(format!(
+                "this node lacks client writes that are on {}; send FAILOVER FORCE to {}, or send FAILOVER FORCE DISCARD to this node to leave those writes in abandoned/",
+                addresses.join(", "),
+                addresses[0]
+            )),
+        }
+    }
+}

@@ -1,0 +1,17 @@
+# `WITHPOSITION MIN` accepted abandoned positions
+
+**Found by** independent testers (models), on histories and on consensus.
+
+**How it showed.** The command answered without the write at its position in three cases.
+
+| Case | Cause | Fix |
+|---|---|---|
+| A deposed primary was forced with uncommitted writes, whose positions its successor had used too | The skipped range began after the log's end | It begins after the commit index, unless no other leader can have replaced the tail: with at most two voters, or on a running follower of three |
+| The earlier of two siblings wrote past the start of the later | Only the clock separated them | A primary that meets a sibling records the sibling's positions in its header. A force records those of each reached node with other writes, which covers old disks too. |
+| Nine forces | The header dropped the oldest of eight ranges | It holds 64, and merges the oldest two |
+
+**Cost.** A position that two writes can have had gets the error although one of them is kept. That includes the last writes of a restarted follower whose commit index lagged. A header grows by up to 18 bytes for each of 64 forces.
+
+**What remains.** Until two siblings meet, each has the messages of a single force, and cannot know the other's positions.
+
+**Tests.** `tests/failover/test_abandoned_positions.py`; `forget_no_skipped_position_after_any_number_of_forces`.
