@@ -9,7 +9,7 @@ The same kind was in three more places. Composition buffers all adjacent combini
 huge term is copied up to four times, by as many threads as it has indexes.
 
 **Fix.** The tokenizer yields one word at a time. Composition gets marks in groups of 30, the stream-safe format of UAX 15. A value of over 1 MiB is split without a copy.
-Values whose copies on all threads could take 1/16 of the memory are indexed one at a time, and a restart counts each long term of its batches at once.
+A large value reserves memory for its copies, or else waits for its turn (always waiting tripled the time of this write), and a restart counts each long term of its batches at once.
 
 **Cost.** A word with over 30 adjacent combining marks no longer matches a spelling that has them in another order across that boundary.
 

@@ -147,6 +147,17 @@ def test_write_again_after_vectors_filled_the_disk(
     assert primary.restart().wait_until_serving().execute("DBSIZE") == key_count
 
 
+@pytest.mark.parametrize("vector_storage", ["memory", "disk"])
+def test_write_again_after_scattered_deletes_of_payload(
+    small_disk: Path, cluster: Cluster, vector_storage: str
+) -> None:
+    primary = cluster.start_primary(data_dir=small_disk / "data", vector_storage=vector_storage)
+    keys = fill_with_vectors(primary, "old")
+    fill_disk(small_disk, free_bytes=100 << 20)
+    delete_keys(primary, [key for index, key in enumerate(keys) if index % 5])
+    write_across_checkpoints(primary, "new", 1000)
+
+
 def test_keep_the_data_of_a_full_replica_when_an_index_is_created(
     small_disk: Path, cluster: Cluster, primary: Node
 ) -> None:

@@ -176,6 +176,18 @@ def test_refuse_writes_that_only_the_primary_in_disk_mode_could_hold(cluster: Cl
     assert not any("no longer serving" in voter.read_log() for voter in voters)
 
 
+@pytest.mark.parametrize("prefix", ["items", "payload"])
+def test_accept_writes_after_scattered_deletes_on_followers_over_their_limit(
+    cluster: Cluster, prefix: str
+) -> None:
+    voters = start_voters_under_primary(cluster, {}, {"max_memory": "16mb"}, {"max_memory": "16mb"})
+    keys = fill_node(voters[0], prefix)
+    delete_keys(voters[0], [key for index, key in enumerate(keys) if index % 5])
+    wait_until(lambda: write_vectors(voters[0], f"{prefix}:probe", 1), "an accepted write")
+    assert len(write_vectors(voters[0], f"{prefix}:new", 1000)) == 1000
+    wait_for_convergence(voters)
+
+
 def test_stop_a_follower_over_its_limit_if_the_others_are_a_quorum(cluster: Cluster) -> None:
     voters = start_voters_under_primary(cluster, {}, {}, {"max_memory": "16mb"})
     keys = write_vectors(voters[0], "items", 30_000)

@@ -66,6 +66,29 @@ def test_refuse_a_write_that_only_the_process_of_a_follower_cannot_hold(
     wait_for_convergence(voters)
 
 
+@pytest.mark.parametrize("has_checkpoint", [True, False])
+def test_keep_running_and_keep_files_that_do_not_fit_the_process(
+    small_cgroup: Path, cluster: Cluster, has_checkpoint: bool
+) -> None:
+    """Without a checkpoint, four indexes make a short log too large."""
+    node = cluster.start_primary(vector_storage="disk")
+    key_count = 100
+    if not has_checkpoint:
+        for name in "abcd":
+            node.execute("FT.CREATE", name, "SCHEMA", "body", "TEXT")
+    for number in range(key_count):
+        words = random.Random(number).randbytes(80_000).hex(" ", 4)
+        node.execute("HSET", number, "body", b"x" * (4 * MIB) if has_checkpoint else words)
+    if has_checkpoint:
+        node.execute("SAVE")
+    node.kill()
+    join_cgroup(node, small_cgroup).start(vector_storage="memory")
+    wait_until(lambda: "bytes of memory" in node.get_info().get("detail", ""), "the sizes")
+    node.kill()
+    node.command_prefix = []
+    assert node.start().wait_until_serving().execute("DBSIZE") == key_count
+
+
 def test_rejoin_with_an_empty_disk_under_the_limit_of_a_full_primary(cluster: Cluster) -> None:
     voters = cluster.start_voters(max_memory="8mb")
     voters[0].execute("HSET", "large", "field", bytes(24 * MIB))

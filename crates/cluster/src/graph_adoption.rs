@@ -5,7 +5,7 @@ use crate::local_state::Lifecycle;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
-use vecgraft_store::Store;
+use vecgraft_store::{Store, get_spare_memory_bytes, measure_free_memory};
 
 const FIRST_ADOPTION_DELAY: Duration = Duration::from_secs(1);
 /// After a restart of all nodes, the first donor can be ready this much later than the primary.
@@ -50,6 +50,16 @@ pub(crate) async fn run_adoption(context: Arc<Context>) {
             delay = FIRST_ADOPTION_DELAY;
             continue;
         };
+        // The node serves from its own graph meanwhile, and that keeps every promise.
+        let graph_bytes = store.get_graph_bytes();
+        if graph_bytes + get_spare_memory_bytes() / 2 > measure_free_memory() {
+            delay = (2 * delay).min(MAX_RETRY_DELAY);
+            tracing::warn!(
+                graph_bytes,
+                "the shared graph does not fit beside this node's own; a restart replaces that"
+            );
+            continue;
+        }
         match context.get_transfer().adopt_shared_graph(store).await {
             Ok(()) => {
                 tracing::info!("adopted the shared graph");

@@ -13,7 +13,7 @@ use crate::vocabulary::VOCABULARY_TERM_BYTES;
 use hashbrown::HashMap;
 use parking_lot::{Mutex, MutexGuard};
 use std::sync::atomic::Ordering::Relaxed;
-use vecgraft_memory::get_process_memory_limit;
+use vecgraft_memory::MemoryReservation;
 use vecgraft_model::{FieldDefinition, FieldKind};
 
 /// A row's entries in a column, in buckets and in bitmaps.
@@ -32,8 +32,7 @@ const SEGMENT_BYTES: usize = 3 * (FIELD_BYTES + FIELD_HEAP_BYTES);
 const SEGMENT_MARGIN_ROW_COUNT: u32 = SEGMENT_ROW_COUNT / 16;
 /// The copies of one term that exist while it is indexed, with the growth of its case folding.
 const TERM_COPY_COUNT: usize = 4;
-/// Those of all threads together may take the memory of the process divided by this.
-const TERM_COPY_DIVISOR: u64 = 16;
+const MIN_LARGE_VALUE_BYTES: usize = 256 << 10;
 /// With 2^26 bits, the count of up to 500 million distinct terms is within 1%.
 const BIT_COUNT: usize = 1 << 26;
 /// Beyond this many distinct words of one value, an occurrence in any value counts as a repetition.
@@ -43,15 +42,20 @@ pub fn has_terms(definition: &FieldDefinition) -> bool {
     matches!(definition.kind, FieldKind::Tag { .. } | FieldKind::Text)
 }
 
-/// Makes the threads index values one at a time if each may be one term of a large part of the memory.
+/// Reserves memory in case `value` is one huge term, until the result is dropped. If that does not fit,
+/// the threads index such values one at a time.
 #[inline]
-pub(crate) fn wait_for_large_value(value: &[u8]) -> Option<MutexGuard<'static, ()>> {
+pub(crate) fn wait_for_large_value(
+    value: &[u8],
+) -> Option<Result<MemoryReservation, MutexGuard<'static, ()>>> {
     static LARGE_VALUE_LOCK: Mutex<()> = Mutex::new(());
-    const MIN_LARGE_BYTES: usize = 64 << 10;
-    let count_copied_bytes = || TERM_COPY_COUNT * value.len() * rayon::current_num_threads();
-    (value.len() >= MIN_LARGE_BYTES
-        && count_copied_bytes() as u64 > get_process_memory_limit() / TERM_COPY_DIVISOR)
-        .then(|| LARGE_VALUE_LOCK.lock())
+    (value.len() >= MIN_LARGE_VALUE_BYTES).then(|| {
+        let mut reservation = MemoryReservation::default();
+        match reservation.try_grow_to(TERM_COPY_COUNT * value.len(), 0) {
+            true => Ok(reservation),
+            false => Err(LARGE_VALUE_LOCK.lock()),
+        }
+    })
 }
 
 /// Returns the memory of a segment with one row that has none of the `field_count` fields.

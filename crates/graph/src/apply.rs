@@ -205,7 +205,7 @@ impl Graph {
         self.rows.reserve_slots(slot_count);
         for codes in view.list_code_tables() {
             codes.reserve_slots(slot_count);
-            (self.fine_table.iter()).for_each(|fine_table| fine_table.reserve_slots(slot_count));
+            (codes.fine_table.iter()).for_each(|fine_table| fine_table.reserve_slots(slot_count));
         }
     }
 }

@@ -1,6 +1,8 @@
 //! The codes of all slots under one quantizer.
 
 use crate::config::Config;
+use crate::fine::FineTable;
+use crate::graph::View;
 use crate::header::hash_value;
 use crate::rows::{FREE, Rows};
 use crate::{GraphError, VectorSource};
@@ -36,10 +38,17 @@ pub struct CodeTable {
     pub fine_quantizer: Option<Arc<FineQuantizer>>,
     /// 0 without a `fine_quantizer`.
     pub fine_row_bytes: usize,
+    /// Shared with the table that this one replaces, and freed with the last of them.
+    pub(crate) fine_table: Option<Arc<FineTable>>,
 }
 
 impl CodeTable {
-    pub fn new(quantizer: Quantizer, config: &Config) -> Result<Self, GraphError> {
+    /// `view` has the table that this one is to replace, if there is one.
+    pub(crate) fn new(
+        quantizer: Quantizer,
+        config: &Config,
+        view: &View,
+    ) -> Result<Self, GraphError> {
         let format = quantizer.get_format();
         if format != config.format {
             return Err(GraphError::from_malformed(format!(
@@ -52,6 +61,8 @@ impl CodeTable {
         quantizer.prepare_query(&origin, Measure::L2, scratch, &mut origin_query);
         Ok(Self {
             origin_query,
+            fine_table: (view.find_fine_table().cloned())
+                .or_else(|| FineTable::new(config).map(Arc::new)),
             fine_quantizer: (config.compression)
                 .map(|compression| Arc::new(FineQuantizer::new(&quantizer, compression))),
             fine_row_bytes: config.get_fine_row_bytes(),

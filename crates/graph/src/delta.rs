@@ -63,7 +63,7 @@ impl Preamble {
         }
         match &self.quantizer_change {
             Some(QuantizerChange::Begin(quantizer)) => {
-                view.next_codes = Some(Arc::new(CodeTable::new(quantizer.clone(), config)?));
+                view.next_codes = Some(Arc::new(CodeTable::new(quantizer.clone(), config, view)?));
             }
             Some(QuantizerChange::Switch) => {
                 view.codes = view.next_codes.take();

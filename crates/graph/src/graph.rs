@@ -5,7 +5,6 @@ use crate::cells::table::{CellTable, CellView};
 use crate::code_digests::CodeDigests;
 use crate::codes::{CodeTable, visit_used_vectors};
 use crate::config::Config;
-use crate::fine::FineTable;
 use crate::header::{Header, hash_value};
 use crate::norm_bands::{NormBands, read_norms};
 use crate::plan::BackgroundWork;
@@ -25,7 +24,6 @@ pub(crate) const SAMPLED_POINT_COUNT: usize = 256;
 pub struct Graph {
     pub(crate) config: Config,
     pub(crate) rows: Rows,
-    pub(crate) fine_table: Option<Arc<FineTable>>,
     pub(crate) cells: CellTable,
     pub(crate) cell_members: OnceLock<Arc<CellMembers>>,
     pub(crate) view: ArcSwap<View>,
@@ -89,7 +87,6 @@ impl Graph {
         Self {
             config,
             rows: Rows::new(config.row_width),
-            fine_table: FineTable::new(&config).map(Arc::new),
             cells: CellTable::default(),
             cell_members: OnceLock::new(),
             view: ArcSwap::default(),
@@ -207,7 +204,7 @@ impl Graph {
         for codes in view.list_code_tables() {
             codes.set_codes(first_node, vectors);
         }
-        if let Some(fine_table) = &self.fine_table {
+        if let Some(fine_table) = view.find_fine_table() {
             let vectors = vectors.chunks(self.config.format.get_byte_count());
             for (node, vector) in (first_node.0..).zip(vectors) {
                 fine_table.set_row(&view, node, vector);

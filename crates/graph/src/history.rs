@@ -198,9 +198,15 @@ impl Graph {
             (freed_nodes.iter())
                 .for_each(|&node| freed_codes.extend_from_slice(codes.get_code(node)));
         }
-        let replaced_slots = (self.fine_table.as_ref()).map_or_else(Default::default, |table| {
-            ReplacedSlots::copy_slots(table, &version.view, &delta.preamble.header, &freed_nodes)
-        });
+        let replaced_slots =
+            (version.view.find_fine_table()).map_or_else(Default::default, |table| {
+                ReplacedSlots::copy_slots(
+                    table,
+                    &version.view,
+                    &delta.preamble.header,
+                    &freed_nodes,
+                )
+            });
         let moved_nodes = (delta.cell_changes.assignments.iter().map(|&(node, _)| node))
             .chain(old_states.iter().map(|&(node, _)| node))
             .filter(|&node| self.rows.is_live(node) && self.get_cell_members().is_some());

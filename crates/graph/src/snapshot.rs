@@ -84,19 +84,18 @@ impl Graph {
         let (header, entry_points, quantizers): (Header, Vec<u32>, [Option<Quantizer>; 2]) = header;
         graph.store_code_digests(code_digests);
         header.validate_bounds(&entry_points)?;
-        let [codes, next_codes] = quantizers.map(|quantizer| {
-            quantizer
-                .map(|quantizer| CodeTable::new(quantizer, &graph.config).map(Arc::new))
-                .transpose()
-        });
         let mut view = View {
             header,
             entry_points: entry_points.into(),
-            norm_bands: Arc::default(),
-            codes: codes?,
-            next_codes: next_codes?,
-            cells: CellView::default(),
+            ..View::default()
         };
+        let create_codes = |quantizer: Option<Quantizer>, view: &View| {
+            (quantizer.map(|own| CodeTable::new(own, &graph.config, view).map(Arc::new)))
+                .transpose()
+        };
+        let [quantizer, next_quantizer] = quantizers;
+        view.codes = create_codes(quantizer, &view)?;
+        view.next_codes = create_codes(next_quantizer, &view)?;
         (view.cells).apply_changes(&cell_changes, view.codes.as_deref())?;
         graph.reserve_slots(&view);
         graph.store_view(Arc::new(view));

@@ -63,8 +63,8 @@ impl TableCursors {
         table: &Table,
         get_memory: impl FnOnce() -> MemoryUse,
     ) -> Option<(bool, TableCursor)> {
-        // The data limit does not stop it, because it frees more than it adds.
-        let evacuates = should_evacuate(state, table) && !get_memory().is_growth_paused();
+        // No limit of memory or disk stops it, because it frees more than it adds.
+        let evacuates = should_evacuate(state, table) && get_memory().can_write_vectors;
         let cursor = self
             .0
             .get(&(table.id, evacuates))

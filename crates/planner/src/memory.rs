@@ -75,6 +75,8 @@ pub(crate) struct MemoryUse {
     /// What the process may still take.
     pub free_bytes: u64,
     pub disk_bytes: u64,
+    /// False while a vector file cannot be written, so that moved vectors would fill its buffer.
+    pub can_write_vectors: bool,
 }
 
 impl Planner {
@@ -307,6 +309,8 @@ impl MemoryEstimator {
         MemoryUse {
             used_bytes: keyspace_bytes + count_table_bytes(store, state) + pending_bytes,
             pending_bytes,
+            can_write_vectors: !self.is_growth_paused
+                || (state.tables.iter()).all(|table| table.vectors.get_write_failure().is_none()),
             limit_bytes: match self.is_growth_paused {
                 true => 0,
                 false => store.options.memory_limit_bytes,

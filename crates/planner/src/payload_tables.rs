@@ -183,12 +183,15 @@ pub(crate) fn is_sparse(
     let exceeds_share =
         |divisor| wastes_space(uncleared_count) && uncleared_count >= used_count / divisor;
     used_count == 0
-        || (!memory.is_growth_paused()
-            && match memory.is_exhausted() && table.vectors.is_resident() {
+        || (memory.can_write_vectors
+            && match memory.is_exhausted()
+                && !memory.is_growth_paused()
+                && table.vectors.is_resident()
+            {
                 true => exceeds_share(LIMITED_SLOTS_PER_FREE_SLOT),
                 false => {
                     // A backfill takes fields out of the slots, so they would move for nothing.
-                    !state.catalog.has_backfills()
+                    (!state.catalog.has_backfills() || memory.is_growth_paused())
                         && (exceeds_share(USED_SLOTS_PER_FREE_SLOT)
                             || free_count / FREE_SLOTS_PER_USED_SLOT >= used_count)
                 }

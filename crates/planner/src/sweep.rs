@@ -334,7 +334,7 @@ impl<'a> BatchPlan<'a> {
                 let mut needs_change = false;
                 for (index, has_work) in &mut indexes {
                     let is_new = index.id.0 > version && !index.definition.skips_initial_scan;
-                    if (is_new || lacks_added_field(index, stored)) && index.has_prefix_of(key) {
+                    if index.has_prefix_of(key) && (is_new || lacks_added_field(index, stored)) {
                         (needs_change, *has_work) = (true, true);
                     }
                 }

@@ -3,9 +3,10 @@
 //! Each stripe is one task. Once all are done, each segment of a node filter, or of a group's slot
 //! filters, is one task. A thread that needs the result of a task runs it, or waits for the thread that is running it.
 
+use crate::memory::wait_for_memory;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Once, OnceLock};
 use vecgraft_filter::{Segment, VectorOnlyDocument};
 use vecgraft_model::TableId;
@@ -37,6 +38,8 @@ pub(crate) struct IndexBuilder {
     empty_filters: NodeFilters,
     node_filters: OnceLock<NodeFilters>,
     slot_filters: Mutex<Vec<SlotFilters>>,
+    /// Set once a task was left out for lack of memory.
+    is_incomplete: AtomicBool,
 }
 
 impl IndexBuilder {
@@ -44,6 +47,7 @@ impl IndexBuilder {
         let keyspace = Keyspace::new(layout, &catalog);
         Self {
             layout,
+            is_incomplete: AtomicBool::new(false),
             catalog,
             slot_filters: Mutex::new(keyspace.slot_filters),
             appended_rows: keyspace.stripes.iter().map(|_| Mutex::default()).collect(),
@@ -80,6 +84,9 @@ impl IndexBuilder {
         for index in list_task_order(&self.next_segment_index, segments.len()) {
             let (task, state) = &segments[index];
             state.call_once(|| match *task {
+                _ if self.is_incomplete.load(Ordering::Relaxed) || wait_for_memory(0).is_none() => {
+                    self.is_incomplete.store(true, Ordering::Relaxed)
+                }
                 SegmentTask::Node(segment_id) => self.build_segment(segment_id, &node_rows),
                 SegmentTask::Slot(segment_id) => self.build_slot_segments(segment_id),
             });
@@ -140,16 +147,16 @@ impl IndexBuilder {
         self.built_segments.lock().push((table_id, segment));
     }
 
-    pub fn finish_keyspace(self) -> Keyspace {
+    pub fn finish_keyspace(self) -> Option<Keyspace> {
         self.build_indexes();
         let mut stripes = Vec::from_iter(self.stripes.into_iter().map(RwLock::into_inner));
         (stripes.iter_mut()).for_each(|stripe| stripe.deferred_slots = Vec::new());
-        Keyspace {
+        (!self.is_incomplete.into_inner()).then(|| Keyspace {
             layout: self.layout,
             stripes,
             slot_filters: self.slot_filters.into_inner(),
             node_filters: (self.node_filters.into_inner()).expect("build_indexes sets them"),
-        }
+        })
     }
 }
 

@@ -40,6 +40,14 @@ pub enum SnapshotError {
         /// What they need with `--vector-storage remote`.
         remote_mode_bytes: u64,
     },
+    #[error(
+        "the data need {required_bytes} or more bytes of memory, which do not fit beside the process in the {limit_bytes} bytes \
+         of its machine or cgroup: give it more, or use a --vector-storage that needs less"
+    )]
+    ProcessMemoryExceeded {
+        required_bytes: u64,
+        limit_bytes: u64,
+    },
     #[error(transparent)]
     DamagedMemory(#[from] vecgraft_state::MemoryDamage),
     #[error("the shared graph cannot be adopted: {0}")]

@@ -4,6 +4,7 @@
 //! under the publish lock, so each is whole and an untouched one is never missed.
 
 use crate::chunk::Extent;
+use crate::key_range::{KeyHashes, compute_key_hashes, sort_by_rank};
 use crate::manifest::{DocumentLayout, GraphLayout, ManifestData, Scope, TableLayout};
 use crate::sections::{LABEL_BYTES, export_table_chunk};
 use crate::{ChunkId, ChunkPart, GraphHeader, KeyRank, Manifest, PartBounds, SnapshotError};
@@ -234,14 +235,20 @@ fn export_key_range(
         let mut end = (state.keyspace).scan_documents(cursor, SCAN_DOCUMENT_COUNT, |document| {
             let bytes = document.get_bytes();
             prefetch_bytes(bytes.as_ptr(), bytes.len().min(PREFETCHED_DOCUMENT_BYTES));
-            documents.push((KeyRank::default(), document));
+            documents.push((KeyHashes::default(), document));
         });
-        for (rank, document) in &mut documents {
-            *rank = KeyRank::from_document(*document);
+        for (hashes, document) in &mut documents {
+            *hashes = compute_key_hashes(*document);
         }
-        documents.retain(|(rank, _)| ranks.contains(rank) && rank.get_key_hash() >= cursor);
-        documents.sort_unstable_by_key(|(rank, _)| *rank);
-        for (rank, document) in documents {
+        documents.retain(|(hashes, _)| hashes.0 >= cursor.0);
+        let is_exact = sort_by_rank(&mut documents);
+        for (hashes, document) in documents {
+            let is_exact =
+                is_exact || (ranks.start.is_exact() && hashes == ranks.start.get_hashes());
+            let rank = KeyRank::new(document, hashes, is_exact);
+            if !ranks.contains(&rank) {
+                continue;
+            }
             if output.len() >= end_offset && rank.get_key_hash() > cursor {
                 end = rank.get_key_hash();
                 break;

@@ -33,6 +33,7 @@ mod ledger;
 mod load_documents;
 mod loader;
 mod manifest;
+mod memory;
 mod renumber;
 mod sections;
 

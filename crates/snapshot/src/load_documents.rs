@@ -7,6 +7,7 @@
 //! once the links are complete too.
 
 use crate::build_indexes::IndexBuilder;
+use crate::key_range::{compute_key_hashes, sort_by_rank};
 use crate::renumber::{IdMap, OriginSlotAddress};
 use crate::{ChunkId, ChunkPart, KeyRank, Manifest, SnapshotError};
 use parking_lot::Mutex;
@@ -17,7 +18,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::JoinHandle;
 use vecgraft_state::document::Document;
-use vecgraft_state::keyspace::{DocumentId, KeyLocation, Keyspace, ShardLayout, SlotAddress};
+use vecgraft_state::keyspace::{
+    DocumentId, KeyHash, KeyLocation, Keyspace, ShardLayout, SlotAddress,
+};
 use vecgraft_state::table::{Table, find_table};
 use vecgraft_state::varint::take_string;
 use vecgraft_threads::roles::INDEX_BUILD;
@@ -40,6 +43,8 @@ pub(crate) struct DocumentLoader {
 struct SlotList {
     stripe_index: u32,
     slots: Arc<[u32]>,
+    /// Whether a key may have the first two hashes of another.
+    needs_exact_ranks: bool,
 }
 
 struct ParsedDocument<'a> {
@@ -110,38 +115,69 @@ impl DocumentLoader {
 
     /// Loads the next part of a key range, which covers `ranks`, and points the labels of its
     /// documents' nodes at them. Call [`Self::finish_chunk`] after the last part.
-    pub fn load_key_range(
+    pub fn load_key_range<'a>(
         &self,
         chunk_id: ChunkId,
         ranks: Range<KeyRank>,
-        mut bytes: &[u8],
+        mut bytes: &'a [u8],
         tables: &[Arc<Table>],
     ) -> Result<(), String> {
-        let (mut documents, mut last_rank, byte_count) = (Vec::new(), None, bytes.len());
+        let (mut documents, mut last_hashes, byte_count) = (Vec::new(), None, bytes.len());
+        let mut has_collision = false;
         while !bytes.is_empty() {
             let offset = byte_count - bytes.len();
             let document = (take_string(&mut bytes).and_then(Document::parse))
                 .ok_or_else(|| format!("offset {offset} does not hold a valid document"))?;
-            let rank = KeyRank::from_document(document);
-            if !ranks.contains(&rank) || last_rank.replace(rank) >= Some(rank) {
+            let hashes = compute_key_hashes(document);
+            let is_bound = |bound: KeyRank| bound.is_exact() && bound.get_hashes() == hashes;
+            let rank = KeyRank::new(
+                document,
+                hashes,
+                is_bound(ranks.start) || is_bound(ranks.end),
+            );
+            if !ranks.contains(&rank) || last_hashes > Some(hashes) {
                 return Err(format!("the key at offset {offset} is out of order"));
             }
+            has_collision |= last_hashes.replace(hashes) == Some(hashes);
             if self.is_described_by_catalog(document) {
-                documents.push(ParsedDocument {
-                    document,
-                    location: self.layout.locate_hash(rank.get_key_hash()),
-                    source_index: 0,
-                });
+                documents.push(self.locate_document(document, KeyHash(hashes.0)));
             }
         }
+        // 0.4.0 wrote keys with equal hashes in any order.
+        if has_collision {
+            let add_hashes =
+                |own: &ParsedDocument<'a>| (compute_key_hashes(own.document), own.document);
+            let mut entries = Vec::from_iter(documents.iter().map(add_hashes));
+            sort_by_rank(&mut entries);
+            if (entries.windows(2)).any(|pair| pair[0].1.get_key() == pair[1].1.get_key()) {
+                return Err("a key occurs twice".to_owned());
+            }
+            let entries = entries.into_iter();
+            documents = (entries.map(|(hashes, own)| self.locate_document(own, KeyHash(hashes.0))))
+                .collect();
+        }
+        let needs_exact_ranks = has_collision || ranks.start.is_exact() || ranks.end.is_exact();
         let is_same_stripe = |left: &ParsedDocument, right: &ParsedDocument| {
             left.location.stripe_index == right.location.stripe_index
         };
         for documents in documents.chunk_by_mut(is_same_stripe) {
-            let list = self.append_in_node_order(documents, tables);
+            let list = SlotList {
+                stripe_index: documents[0].location.stripe_index,
+                slots: self.append_in_node_order(documents, tables),
+                needs_exact_ranks,
+            };
             (self.slot_lists.lock().entry(chunk_id).or_default()).push(list);
         }
         Ok(())
+    }
+
+    #[inline]
+    fn locate_document<'a>(&self, document: Document<'a>, hash: KeyHash) -> ParsedDocument<'a> {
+        ParsedDocument {
+            document,
+            location: self.layout.locate_hash(hash),
+            source_index: 0,
+        }
     }
 
     pub fn finish_chunk(&self) {
@@ -181,7 +217,7 @@ impl DocumentLoader {
         &self,
         documents: &mut [ParsedDocument],
         tables: &[Arc<Table>],
-    ) -> SlotList {
+    ) -> Arc<[u32]> {
         (documents.iter_mut().zip(0..)).for_each(|(parsed, index)| parsed.source_index = index);
         documents.sort_by_cached_key(|parsed| {
             (parsed.document.get_vector_references().next()).map_or(0, |first| first.node_slot.0)
@@ -191,10 +227,7 @@ impl DocumentLoader {
             slots[parsed.source_index as usize] = self.layout.get_slot_address(id).slot_index;
             set_labels(tables, parsed.document, id);
         });
-        SlotList {
-            stripe_index: documents[0].location.stripe_index,
-            slots: slots.into(),
-        }
+        slots.into()
     }
 
     /// All of `documents` must belong to one stripe.
@@ -233,6 +266,7 @@ impl DocumentLoader {
             .get(&chunk_id)
             .cloned()
             .unwrap_or_default();
+        let is_exact = part.first_rank.is_exact() || lists.iter().any(|own| own.needs_exact_ranks);
         let batches = lists.iter().flat_map(|list| {
             (list.slots.chunks(LOCKED_DOCUMENT_COUNT)).map(|slots| (list.stripe_index, slots))
         });
@@ -241,7 +275,7 @@ impl DocumentLoader {
             let table = stripe.get_documents();
             slots.iter().for_each(|&slot| table.prefetch_document(slot));
             for document in slots.iter().filter_map(|&slot| table.get_document(slot)) {
-                let rank = KeyRank::from_document(document);
+                let rank = KeyRank::new(document, compute_key_hashes(document), is_exact);
                 if rank >= part.first_rank
                     && let ControlFlow::Break(rank) = part.push_document(output, rank, document)?
                 {
@@ -252,7 +286,8 @@ impl DocumentLoader {
         Ok(None)
     }
 
-    pub fn finish(self) -> Keyspace {
+    /// Returns `None` if the filter indexes did not fit the process.
+    pub fn finish(self) -> Option<Keyspace> {
         let tasks = (0..rayon::current_num_threads()).into_par_iter();
         (tasks.with_max_len(1)).for_each(|_| _ = self.shared.build_indexes());
         for thread in self.index_threads.into_inner() {

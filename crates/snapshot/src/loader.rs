@@ -5,6 +5,7 @@
 use crate::ledger::{ChunkLedger, ChunkState};
 use crate::load_documents::DocumentLoader;
 use crate::manifest::Scope;
+use crate::memory::wait_for_memory;
 use crate::renumber::IdMap;
 use crate::sections::{
     check_byte_count, export_table_chunk, import_checksums, import_labels, import_vector_bytes,
@@ -17,13 +18,16 @@ use crate::{
 use bytes::Bytes;
 use std::sync::{Arc, OnceLock};
 use vecgraft_graph::{Graph, GraphError};
+use vecgraft_memory::{
+    MemoryReservation, get_process_memory_limit, get_tmpfs_bytes, measure_free_memory,
+};
 use vecgraft_model::{LogIndex, TableId};
 use vecgraft_state::CreateError;
 use vecgraft_state::keyspace::ShardLayout;
 use vecgraft_state::store::{Store, StoreOptions};
 use vecgraft_state::table::{Table, find_table};
 use vecgraft_threads::drop_in_background;
-use vecgraft_vectors::{ChunkImport, MIN_DISK_VECTOR_BYTES, VectorError};
+use vecgraft_vectors::{ChunkImport, MIN_DISK_VECTOR_BYTES, StorageConfig, VectorError};
 
 /// A lower bound on the memory of a document slot, with its entry in the id map.
 const MIN_DOCUMENT_MEMORY_BYTES: u64 = 16;
@@ -60,31 +64,38 @@ pub struct Loader {
 }
 
 impl Manifest {
-    /// Fails if a store with `options` cannot hold the snapshot within its memory limit.
-    pub fn check_memory_limit(&self, options: &StoreOptions) -> Result<(), SnapshotError> {
+    /// Returns the memory of the data in a store with `storage`, in disk mode and in remote mode.
+    fn estimate_memory_bytes(&self, storage: &StorageConfig) -> [u64; 3] {
         let stripes = self.0.documents.stripes.iter();
         let slot_count: u64 = stripes.map(|extent| u64::from(extent.row_count)).sum();
         let index_bytes = self
             .0
             .index_memory_bytes
             .max(slot_count * MIN_DOCUMENT_MEMORY_BYTES);
-        let find_limit = |is_resident: &dyn Fn(TableId, usize) -> bool| {
+        let count_bytes = |is_resident: &dyn Fn(TableId, usize) -> bool| {
             let released_counts = (self.0.released_slot_counts.iter()).chain(std::iter::repeat(&0));
-            let byte_count = (self.iterate_tables().zip(released_counts))
+            (self.iterate_tables().zip(released_counts))
                 .filter(|((id, table), _)| is_resident(*id, table.vectors.row_bytes as usize))
                 .map(|((_, table), released_count)| {
                     u64::from(table.vectors.row_count.saturating_sub(*released_count))
                         * u64::from(table.vectors.row_bytes)
                 })
-                .fold(index_bytes, u64::saturating_add);
-            byte_count - byte_count / OVERSHOOT_DIVISOR
+                .fold(index_bytes, u64::saturating_add)
         };
-        let disk_mode_bytes = find_limit(&|_, bytes| bytes < MIN_DISK_VECTOR_BYTES);
-        let remote_mode_bytes = find_limit(&|table_id, _| !self.defers_vectors(table_id));
-        let required_bytes = match &options.vector_storage {
+        let disk_mode_bytes = count_bytes(&|_, bytes| bytes < MIN_DISK_VECTOR_BYTES);
+        let remote_mode_bytes = count_bytes(&|table_id, _| !self.defers_vectors(table_id));
+        let required_bytes = match storage {
             storage if storage.is_remote() => remote_mode_bytes,
-            storage => find_limit(&|_, bytes| !storage.stores_on_disk(bytes)),
+            storage => count_bytes(&|_, bytes| !storage.stores_on_disk(bytes)),
         };
+        [required_bytes, disk_mode_bytes, remote_mode_bytes]
+    }
+
+    /// Fails if a store with `options` cannot hold the snapshot within its memory limit.
+    pub fn check_memory_limit(&self, options: &StoreOptions) -> Result<(), SnapshotError> {
+        let [required_bytes, disk_mode_bytes, remote_mode_bytes] = (self
+            .estimate_memory_bytes(&options.vector_storage))
+        .map(|byte_count| byte_count - byte_count / OVERSHOOT_DIVISOR);
         let limit_bytes = options.memory_limit_bytes;
         if required_bytes > limit_bytes {
             return Err(SnapshotError::InsufficientMemory {
@@ -98,9 +109,17 @@ impl Manifest {
     }
 }
 
+fn describe_exhaustion(required_bytes: u64) -> SnapshotError {
+    SnapshotError::ProcessMemoryExceeded {
+        required_bytes,
+        limit_bytes: get_process_memory_limit(),
+    }
+}
+
 impl Loader {
     /// Reserves address space only; memory is touched as chunks arrive. It does not call
-    /// [`Manifest::check_memory_limit`], because a node at its limit must still restart.
+    /// [`Manifest::check_memory_limit`], because a node at its limit must still restart. It fails
+    /// here or later only if the process would be killed.
     pub fn new(
         store_options: StoreOptions,
         options: LoaderOptions,
@@ -112,6 +131,11 @@ impl Loader {
             return Err(SnapshotError::MalformedManifest(
                 "it lists no documents".to_owned(),
             ));
+        }
+        let [required_bytes, ..] = manifest.estimate_memory_bytes(&store_options.vector_storage);
+        // A sync replaces the files.
+        if required_bytes > measure_free_memory().saturating_add(get_tmpfs_bytes()) {
+            return Err(describe_exhaustion(required_bytes));
         }
         let graph_damage = OnceLock::new();
         if !manifest.0.has_shared_graph {
@@ -196,6 +220,7 @@ impl Loader {
         bytes: &[u8],
     ) -> Result<bool, SnapshotError> {
         let slots = self.manifest.get_slots(chunk_id)?;
+        let _reservation = self.reserve_memory(chunk_id)?;
         let malformed = |reason| SnapshotError::MalformedChunk { chunk_id, reason };
         let is_completed =
             self.ledger
@@ -280,6 +305,7 @@ impl Loader {
         let ChunkId::Vectors { table_id, .. } = chunk_id else {
             return Err(SnapshotError::UnknownChunk(chunk_id));
         };
+        let _reservation = self.reserve_memory(chunk_id)?;
         self.ledger
             .load_once(chunk_id, KeyRank::default(), upper_bound, || {
                 let graph = self.get_graph(table_id);
@@ -360,7 +386,10 @@ impl Loader {
             }
             self.graph_damage.get_or_init(|| error.to_string());
         }
-        let keyspace = self.documents.finish();
+        let [required_bytes, ..] =
+            (self.manifest).estimate_memory_bytes(&self.store_options.vector_storage);
+        let keyspace =
+            (self.documents.finish()).ok_or_else(|| describe_exhaustion(required_bytes))?;
         if self.options.fail_renumbering {
             self.graph_damage
                 .get_or_init(|| "the failpoint made renumbering fail".to_owned());
@@ -379,6 +408,15 @@ impl Loader {
         Ok(LoadedStore {
             store,
             redo_until: self.ledger.get_upper_bound(),
+        })
+    }
+
+    fn reserve_memory(&self, chunk_id: ChunkId) -> Result<MemoryReservation, SnapshotError> {
+        wait_for_memory(self.manifest.estimate_chunk_bytes(chunk_id) as usize).ok_or_else(|| {
+            describe_exhaustion(
+                self.manifest
+                    .estimate_memory_bytes(&self.store_options.vector_storage)[0],
+            )
         })
     }
 

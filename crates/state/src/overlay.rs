@@ -6,9 +6,9 @@
 use crate::catalog::{Catalog, IndexSet};
 use crate::decoded_document::{DECODED_FIELD_BYTES, DecodedDocument, estimate_decoded_bytes};
 use crate::document::Document;
-use crate::keyspace::{KeyHash, Stripe};
+use crate::keyspace::{KeyHash, Stripe, compute_table_hash};
 use crate::payload::{DecodedPayload, PayloadBuffers, PayloadSource, UNUSED_BUFFERS};
-use crate::pending::{NO_PENDING_RECORDS, PendingRecords, spread_hash};
+use crate::pending::{NO_PENDING_RECORDS, PendingRecords};
 use crate::store::State;
 use hashbrown::HashTable;
 use std::borrow::Cow;
@@ -66,7 +66,7 @@ impl<'a> Overlay<'a> {
     /// Returns the document that a client sees under `key`.
     pub fn find_document(&self, key: &[u8]) -> Option<Cow<'_, DecodedDocument<'a>>> {
         let hash = KeyHash::compute_hash(key);
-        match self.find_entry_index(hash, key) {
+        match self.find_entry_index(key) {
             Some(index) => self
                 .get_visible_document(&self.entries[index])
                 .map(Cow::Borrowed),
@@ -110,8 +110,7 @@ impl<'a> Overlay<'a> {
         };
         (self.find_stored_document(hash, key))
             .filter(|stored| {
-                !self.catalog.is_deleted(*stored)
-                    && self.find_entry_index(hash, key).is_none_or(may_load)
+                !self.catalog.is_deleted(*stored) && self.find_entry_index(key).is_none_or(may_load)
             })
             .map_or(0, estimate_decoded_bytes)
     }
@@ -119,7 +118,7 @@ impl<'a> Overlay<'a> {
     /// Returns `None` if a client does not see `key`, and otherwise its `expiry_unix_ms`.
     pub fn find_expiry(&self, key: &[u8]) -> Option<Option<u64>> {
         let hash = KeyHash::compute_hash(key);
-        match self.find_entry_index(hash, key) {
+        match self.find_entry_index(key) {
             Some(index) => Some(
                 self.get_visible_document(&self.entries[index])?
                     .expiry_unix_ms,
@@ -132,7 +131,7 @@ impl<'a> Overlay<'a> {
 
     pub fn find_key_version(&self, key: &[u8]) -> KeyVersion {
         let hash = KeyHash::compute_hash(key);
-        match self.find_entry_index(hash, key) {
+        match self.find_entry_index(key) {
             Some(index) => self.entries[index].key_version,
             None => self.get_stored_version(self.find_stored_document(hash, key)),
         }
@@ -178,14 +177,14 @@ impl<'a> Overlay<'a> {
 
     pub fn reserve_entries(&mut self, added_count: usize) {
         self.entries.reserve(added_count);
-        let get_hash = |index: &u32| spread_hash(self.entries[*index as usize].hash);
+        let get_hash = |index: &u32| compute_table_hash(self.entries[*index as usize].key);
         self.entry_indexes.reserve(added_count, get_hash);
     }
 
     /// Returns the index of the entry for `key`, and whether it is new and so lacks its `current`.
     fn open_entry(&mut self, key: &'a [u8]) -> (usize, bool) {
         let hash = KeyHash::compute_hash(key);
-        if let Some(index) = self.find_entry_index(hash, key) {
+        if let Some(index) = self.find_entry_index(key) {
             return (index, false);
         }
         let (stored, index) = (self.find_stored_document(hash, key), self.entries.len());
@@ -198,8 +197,8 @@ impl<'a> Overlay<'a> {
             key_version: self.get_stored_version(stored),
             is_written: false,
         });
-        let get_hash = |index: &u32| spread_hash(self.entries[*index as usize].hash);
-        (self.entry_indexes).insert_unique(spread_hash(hash), index as u32, get_hash);
+        let get_hash = |index: &u32| compute_table_hash(self.entries[*index as usize].key);
+        (self.entry_indexes).insert_unique(compute_table_hash(key), index as u32, get_hash);
         (index, true)
     }
 
@@ -339,16 +338,13 @@ impl<'a> Overlay<'a> {
 
     fn is_untouched_and_visible(&self, document: Document) -> bool {
         let key = document.get_key();
-        (self.entries.is_empty()
-            || self
-                .find_entry_index(KeyHash::compute_hash(key), key)
-                .is_none())
+        (self.entries.is_empty() || self.find_entry_index(key).is_none())
             && !self.catalog.is_deleted(document)
     }
 
-    fn find_entry_index(&self, hash: KeyHash, key: &[u8]) -> Option<usize> {
+    fn find_entry_index(&self, key: &[u8]) -> Option<usize> {
         let has_key = |index: &u32| self.entries[*index as usize].key == key;
-        Some(*self.entry_indexes.find(spread_hash(hash), has_key)? as usize)
+        Some(*self.entry_indexes.find(compute_table_hash(key), has_key)? as usize)
     }
 
     fn find_stored_document(&self, hash: KeyHash, key: &[u8]) -> Option<Document<'a>> {

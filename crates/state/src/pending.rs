@@ -5,7 +5,7 @@
 
 use crate::document::Document;
 use crate::expired_times::decode_expiry;
-use crate::keyspace::{KeyHash, Keyspace};
+use crate::keyspace::{KeyHash, Keyspace, compute_table_hash};
 use crate::replay::map_ranges;
 use crate::table::Table;
 use bytes::Bytes;
@@ -43,7 +43,8 @@ pub struct PendingRecord {
 
 #[derive(Default)]
 pub(crate) struct PendingDocuments {
-    locations: HashTable<(KeyHash, DocumentLocation)>,
+    /// Each with the `compute_table_hash` of its key.
+    locations: HashTable<(u64, DocumentLocation)>,
     /// The results of the record's patches.
     pub patched_bytes: Vec<Vec<u8>>,
     /// The least stored expiry time of each generation.
@@ -78,10 +79,8 @@ impl PendingDocuments {
         }
     }
 
-    pub fn insert_key(&mut self, hash: KeyHash, location: DocumentLocation, expiry: Option<u64>) {
-        (self.locations).insert_unique(spread_hash(hash), (hash, location), |entry| {
-            spread_hash(entry.0)
-        });
+    pub fn insert_key(&mut self, hash: u64, location: DocumentLocation, expiry: Option<u64>) {
+        (self.locations).insert_unique(hash, (hash, location), |entry| entry.0);
         if let Some(time) = expiry {
             let first_time = self
                 .first_expiries
@@ -94,8 +93,8 @@ impl PendingDocuments {
 
 impl PendingRecord {
     /// Returns `None` if the record does not change `key`, and `Some(None)` if it deletes it.
-    fn find_change(&self, hash: KeyHash, key: &[u8]) -> Option<Option<Document<'_>>> {
-        let candidates = self.documents.locations.iter_hash(spread_hash(hash));
+    fn find_change(&self, hash: u64, key: &[u8]) -> Option<Option<Document<'_>>> {
+        let candidates = self.documents.locations.iter_hash(hash);
         (candidates.filter(|entry| entry.0 == hash)).find_map(|(_, location)| {
             let document = Document::from_valid_bytes(match location {
                 DocumentLocation::Stored(range) => &self.bytes[range.clone()],
@@ -176,12 +175,13 @@ impl PendingRecords {
         Some(self.records.back()?.cursor)
     }
 
-    fn find_change(&self, hash: KeyHash, key: &[u8]) -> Option<Option<Document<'_>>> {
+    fn find_change(&self, key: &[u8]) -> Option<Option<Document<'_>>> {
+        let hash = (!self.records.is_empty()).then(|| compute_table_hash(key))?;
         (self.records.iter().rev()).find_map(|record| record.find_change(hash, key))
     }
 
     pub fn changes_key(&self, key: &[u8]) -> bool {
-        !self.records.is_empty() && self.find_change(KeyHash::compute_hash(key), key).is_some()
+        self.find_change(key).is_some()
     }
 
     /// Like [`Keyspace::find_document`], after these records.
@@ -192,7 +192,7 @@ impl PendingRecords {
         hash: KeyHash,
         key: &[u8],
     ) -> Option<Document<'a>> {
-        (self.find_change(hash, key)).unwrap_or_else(|| keyspace.find_document(hash, key))
+        (self.find_change(key)).unwrap_or_else(|| keyspace.find_document(hash, key))
     }
 
     /// Lists the least stored expiry time of each record and generation.
@@ -317,9 +317,4 @@ impl VectorSource for PendingVectors<'_> {
             pending_vector.inspect(|vector| visit(run.end, query.compute_distance(vector)));
         }
     }
-}
-
-/// Fills the high bits, which `HashTable` uses as a tag.
-pub(crate) fn spread_hash(hash: KeyHash) -> u64 {
-    hash.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }

@@ -6,7 +6,7 @@
 use crate::apply::ApplyError;
 use crate::catalog::Catalog;
 use crate::document::Document;
-use crate::keyspace::{KeyHash, Keyspace};
+use crate::keyspace::{KeyHash, Keyspace, compute_table_hash};
 use crate::local_graph::GraphMode;
 use crate::pending::{
     DocumentLocation, PendingDocuments, PendingRecord, PendingRecords, PendingTable,
@@ -134,7 +134,7 @@ struct ChangeEffects {
     digest_change: Wrapping<u64>,
     node_balance: Wrapping<u64>,
     /// Each with its expiry time.
-    keys: Vec<(KeyHash, DocumentLocation, Option<u64>)>,
+    keys: Vec<(u64, DocumentLocation, Option<u64>)>,
     patched_bytes: Vec<u8>,
 }
 
@@ -208,7 +208,7 @@ fn preview_changes<'a>(
             location = DocumentLocation::Stored(locate_part(bytes, new.get_bytes()));
         }
         effects.keys.push((
-            hash,
+            compute_table_hash(key),
             location,
             new_document.and_then(Document::get_expiry_unix_ms),
         ));
@@ -225,9 +225,11 @@ fn preview_changes<'a>(
         effects.digest_change += patch.new_digest.wrapping_sub(patch.old_digest);
         effects.node_balance += hash_references(new) - hash_references(old);
         let location = DocumentLocation::Patched(0, start..start + patch.new_byte_count);
-        effects
-            .keys
-            .push((hash, location, new.get_expiry_unix_ms()));
+        effects.keys.push((
+            compute_table_hash(patch.get_key()),
+            location,
+            new.get_expiry_unix_ms(),
+        ));
     }
     Ok(effects)
 }

@@ -22,6 +22,18 @@ impl Store {
         state.keyspace.get_memory_bytes() as u64 + count_table_bytes(self, &state)
     }
 
+    /// Returns the memory of free slots.
+    pub fn get_reusable_bytes(&self) -> u64 {
+        self.state.read().count_reusable_bytes()
+    }
+
+    /// Returns the memory of the graphs, without their vectors.
+    pub fn get_graph_bytes(&self) -> u64 {
+        let tables = &self.state.read().tables;
+        let graphs = tables.iter().filter_map(|table| table.graph.load_full());
+        graphs.map(|graph| graph.get_memory_bytes()).sum()
+    }
+
     /// Returns the space in vector files that belongs to free slots and was not released.
     pub fn get_reusable_file_bytes(&self) -> u64 {
         let state = self.state.read();
@@ -52,6 +64,12 @@ impl Store {
 }
 
 impl State {
+    fn count_reusable_bytes(&self) -> u64 {
+        (self.tables.iter())
+            .map(|table| table.get_reusable_bytes(self.count_free_slots(table)))
+            .sum()
+    }
+
     /// Those of a table without a graph take payload, or are returned by the sweep.
     fn count_free_slots(&self, table: &Table) -> u32 {
         match table.graph.load().is_some() {
@@ -65,10 +83,5 @@ impl State {
 
 pub fn count_table_bytes(store: &Store, state: &State) -> u64 {
     let max_bytes = store.options.memory_limit_bytes / UNCOUNTED_DIVISOR + MIN_UNCOUNTED_BYTES;
-    let reusable_bytes: u64 = state
-        .tables
-        .iter()
-        .map(|table| table.get_reusable_bytes(state.count_free_slots(table)))
-        .sum();
-    (state.get_table_bytes()).saturating_sub(reusable_bytes.min(max_bytes))
+    (state.get_table_bytes()).saturating_sub(state.count_reusable_bytes().min(max_bytes))
 }

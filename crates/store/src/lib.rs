@@ -21,6 +21,7 @@ pub use vecgraft_state::record::{MAX_PATCHED_DOCUMENT_BYTES, Record, compute_rec
 pub use vecgraft_state::reply_budget::{
     ReplyCharge, RetainedCharge, is_reply_budget_contended, set_reply_budget,
 };
+pub use vecgraft_state::usage::MAX_OVERSHOOT_BYTES;
 pub use vecgraft_state::{
     ApplyError, ApplyOutcome, CreateError, Damage, MemoryDamage, Rebuild, Store, StoreOptions,
 };

@@ -47,7 +47,7 @@ impl Applier {
     /// Fetches another node's graphs, which takes a fraction of the time of a rebuild.
     pub(super) fn fetch_graph(&mut self, store: &Arc<Store>, reason: &str) -> Outcome {
         tracing::warn!(%reason, "the local graph is unusable");
-        store.repair_labels();
+        store.discard_graphs();
         let adoption = fetch_shared_graph(self.context.clone(), store.clone());
         let mut adoption = AbortOnDropHandle::new(self.context.runtime.spawn(adoption));
         // The adoption waits for the store to pass the upper bound of the fetched links.

@@ -15,7 +15,8 @@ use vecgraft_consensus::Role;
 use vecgraft_log::LogEntry;
 use vecgraft_model::{NodeAddress, NodeRole, NodeStatus, ServingState};
 use vecgraft_store::{
-    LoaderOptions, NodeLimits, Store, get_spare_memory_bytes, measure_free_memory,
+    LoaderOptions, MAX_OVERSHOOT_BYTES, NodeLimits, Store, get_spare_memory_bytes,
+    measure_free_memory,
 };
 
 /// A primary can exceed its limit by its free slots and one batch, and nodes with other shard
@@ -37,6 +38,8 @@ pub(super) struct MemoryWatch {
     /// Record bytes until the next measurement.
     remaining_bytes: u64,
     next_check_time: Option<Instant>,
+    /// The size that a store beyond its limit may keep, since deletes have freed enough of its slots.
+    max_resident_bytes: Option<u64>,
 }
 
 /// Returns true if a quorum of voters serves with more memory than `own_status`. The order is total
@@ -101,6 +104,19 @@ fn compute_peer_limits(nodes: &[NodeStatus], voters: &[NodeAddress]) -> NodeLimi
     }
 }
 
+/// Returns the growth by `entries` if the process cannot hold it.
+fn find_excess_growth(store: &Store, entries: &[LogEntry]) -> Option<u64> {
+    let free_bytes = measure_free_memory().saturating_sub(get_spare_memory_bytes() / 2);
+    store.find_excess_growth(entries.iter().map(|entry| &entry.record[..]), free_bytes)
+}
+
+fn report_memory_excess(store: &Store, sizes: &str) -> Event {
+    let position = store.get_cursor().position;
+    let reason = format!("the node stopped at position {position}: {sizes}");
+    tracing::error!(%reason, "no longer serving; a sync follows once the data fit");
+    Event::MemoryExceeded(reason)
+}
+
 impl Context {
     /// A node that is sized like the primary must be able to sync whatever that has admitted, which
     /// can exceed their limit. Only its process then bounds the snapshot.
@@ -122,14 +138,36 @@ impl Applier {
         if entries.is_empty() || self.context.is_leader() {
             return Ok(());
         }
-        let free_bytes = measure_free_memory().saturating_sub(get_spare_memory_bytes() / 2);
-        let records = entries.iter().map(|entry| &entry.record[..]);
-        let used_bytes = (store.find_excess_growth(records, free_bytes))
+        let used_bytes = find_excess_growth(store, entries)
             .map(|growth_bytes| store.get_memory_bytes() + growth_bytes)
             .filter(|&used_bytes| used_bytes > self.get_max_memory_bytes());
         used_bytes.map_or(Ok(()), |bytes| {
             self.handle_memory_excess(store, bytes, true)
         })
+    }
+
+    /// Fails if redoing `entries` would get the process killed, whatever the node's role. The store
+    /// then has more than any node admits under the present limit.
+    pub(super) fn check_redo_memory(&self, store: &Store, entries: &[LogEntry]) -> Outcome<()> {
+        let used_bytes = store.get_used_bytes();
+        let is_excessive = used_bytes
+            > self
+                .get_max_memory_bytes()
+                .saturating_add(MAX_OVERSHOOT_BYTES);
+        match is_excessive && find_excess_growth(store, entries).is_some() {
+            true => Err(report_memory_excess(
+                store,
+                &self.describe_sizes(used_bytes),
+            )),
+            false => Ok(()),
+        }
+    }
+
+    fn describe_sizes(&self, used_bytes: u64) -> String {
+        let limit_bytes = self.context.config.memory_limit_bytes;
+        format!(
+            "the data use {used_bytes} bytes of memory, but --max-memory is {limit_bytes} bytes"
+        )
     }
 
     fn get_max_memory_bytes(&self) -> u64 {
@@ -157,6 +195,16 @@ impl Applier {
             return Ok(());
         }
         let used_bytes = store.get_memory_bytes();
+        watch
+            .max_resident_bytes
+            .take_if(|_| used_bytes <= max_bytes);
+        // Free slots cannot be returned, but writes can fill them. Other writes end that.
+        let max_bytes = match used_bytes.saturating_sub(store.get_reusable_bytes()) {
+            live_bytes if used_bytes > max_bytes && live_bytes <= max_bytes => {
+                *(watch.max_resident_bytes).get_or_insert(used_bytes + MIN_MARGIN_BYTES / 2)
+            }
+            _ => max_bytes,
+        };
         if used_bytes <= max_bytes {
             watch.remaining_bytes =
                 ((max_bytes - used_bytes) / MAX_GROWTH_FACTOR).max(MIN_UNMEASURED_BYTES);
@@ -189,18 +237,12 @@ impl Applier {
             }
             _ => false,
         };
-        let sizes = format!(
-            "the data use {used_bytes} bytes of memory, but --max-memory is {} bytes",
-            own_status.memory_limit_bytes
-        );
+        let sizes = self.describe_sizes(used_bytes);
         if !must_drop_store {
             *context.local.memory_excess.lock() = Some(sizes);
             return Ok(());
         }
-        let position = store.get_cursor().position;
-        let reason = format!("the node stopped at position {position}: {sizes}");
-        tracing::error!(%reason, "no longer serving; a sync follows once the data fit");
-        Err(Event::MemoryExceeded(reason))
+        Err(report_memory_excess(store, &sizes))
     }
 
     /// Publishes whether this node has reached its disk reserve. On the primary, stops the growth of

@@ -33,6 +33,7 @@ impl Applier {
         self.wait_for_entries(store, pending::<()>());
         let mut entries = self.read_entries(store, batch_bytes)?;
         while !entries.is_empty() {
+            self.check_redo_memory(store, &entries)?;
             let next_entries = self.read_ahead(&entries, batch_bytes, || {
                 (store.redo(&list_records(&entries))).map_err(report_data_damage)?;
                 self.report_progress(store);

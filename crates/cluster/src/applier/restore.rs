@@ -7,7 +7,8 @@ use crate::local_state::Event;
 use std::time::{Duration, Instant};
 use vecgraft_log::LogBounds;
 use vecgraft_model::{LogIndex, SyncMode};
-use vecgraft_store::{LoadedStore, Store};
+use vecgraft_persistence::PersistenceError;
+use vecgraft_store::{LoadedStore, SnapshotError, Store};
 
 pub(super) const INTERRUPTED_SYNC_REASON: &str =
     "the last sync ended before its checkpoint, so it starts again";
@@ -54,6 +55,7 @@ impl Applier {
         self.wait_for_dropped_store();
         let context = self.context.clone();
         let set_progress = |progress| context.local.diagnostics.lock().restore_progress = progress;
+        let start_time = Instant::now();
         let restored = context.checkpoints.lock().as_ref().map(|checkpoints| {
             let options = (context.get_store_options(), context.get_loader_options());
             checkpoints.restore(options.0, options.1, &|progress| {
@@ -63,6 +65,12 @@ impl Applier {
         set_progress(None);
         let restored = restored.transpose().map_err(|error| {
             let reason = format!("cannot load the checkpoint: {error}");
+            if matches!(
+                error,
+                PersistenceError::Snapshot(SnapshotError::ProcessMemoryExceeded { .. })
+            ) {
+                return self.wait_for_memory(reason, start_time.elapsed());
+            }
             let may_replay_log = context.is_only_voter() && self.stored_bounds.first_index == 1;
             if may_replay_log || !error.is_read_failure() || !self.should_repeat_read() {
                 return Event::DataDamaged(reason);
@@ -104,6 +112,17 @@ impl Applier {
             loaded.redo_until = redo_until.max(commit_index);
         }
         Ok(self.install_store(loaded, SyncMode::Resume))
+    }
+
+    /// The files are intact, so their load is repeated unless a primary can supply data that fit.
+    fn wait_for_memory(&mut self, reason: String, load_duration: Duration) -> Event {
+        tracing::error!(%reason, "the files are kept");
+        if !self.should_repeat_read() {
+            return Event::MemoryExceeded(reason);
+        }
+        self.context.handle_event(Event::DamageDescribed(reason));
+        std::thread::sleep(RELOAD_INTERVAL.max(load_duration));
+        Event::Tick
     }
 
     pub(super) fn replay_log(&mut self, reason: &str) -> Outcome {

@@ -29,9 +29,9 @@ pub struct FineDistances {
 impl FineDistances {
     /// Returns `None` unless `graph` has fine codes. `pinned` must be a version of `graph`.
     pub fn new(graph: &Graph, pinned: Option<&PinnedGraph>, vector: &[u8]) -> Option<Self> {
-        let (table, view) = (graph.fine_table.clone()?, graph.read_view(pinned));
-        view.codes.is_some().then(|| Self {
-            table,
+        let view = graph.read_view(pinned);
+        Some(Self {
+            table: view.codes.as_ref()?.fine_table.clone()?,
             view: view.clone(),
             pinned_version: pinned.map(|pinned| pinned.get_version().clone()),
             vector: vector.to_vec(),

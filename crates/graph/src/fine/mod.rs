@@ -27,6 +27,7 @@ use crate::{Graph, GraphError};
 use rayon::prelude::*;
 use std::cell::RefCell;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use vecgraft_distance::{CodeLine, FineQuantizer, FineScratch};
 use vecgraft_memory::{AtomicTable, load_shared_bytes};
@@ -108,6 +109,10 @@ fn copy_code(code: &[CodeLine], slot_bytes: &mut [u8]) {
 }
 
 impl View {
+    pub(crate) fn find_fine_table(&self) -> Option<&Arc<FineTable>> {
+        self.list_code_tables().next()?.fine_table.as_ref()
+    }
+
     /// Returns the table whose code the fine code of `node` completes, and whether it is the replacement.
     #[inline]
     fn find_completed_codes(&self, node: u32) -> Option<(&CodeTable, bool)> {
@@ -164,7 +169,7 @@ impl FineTable {
 impl Graph {
     /// Appends the slot bytes of `slots` under the quantizer of `codes`.
     pub(crate) fn export_slots(&self, codes: &CodeTable, slots: Range<u32>, output: &mut Vec<u8>) {
-        let Some(fine_table) = &self.fine_table else {
+        let Some(fine_table) = &codes.fine_table else {
             return codes.export_codes(slots, output);
         };
         output.reserve(slots.len() * codes.get_slot_bytes());
@@ -180,7 +185,7 @@ impl Graph {
         first_row_slot: u32,
         bytes: &[u8],
     ) {
-        let Some(fine_table) = &self.fine_table else {
+        let Some(fine_table) = &codes.fine_table else {
             return codes.import_codes(slots, bytes);
         };
         fine_table.reserve_slots(slots.end);
@@ -195,7 +200,8 @@ impl Graph {
 
     /// Checks the row of every live and dead slot against its checksum, in parallel.
     pub(crate) fn verify_fine_codes(&self) -> Result<(), GraphError> {
-        let (Some(fine_table), view) = (&self.fine_table, self.view.load_full()) else {
+        let view = self.view.load_full();
+        let Some(fine_table) = view.find_fine_table() else {
             return Ok(());
         };
         let slot_count = view.header.counts.slot_count;
@@ -221,6 +227,66 @@ impl Graph {
 
     /// Returns whether every live and dead slot has a fine code.
     pub fn has_fine_codes(&self) -> bool {
-        self.fine_table.is_some() && self.view.load().codes.is_some()
+        (self.view.load().codes.as_ref()).is_some_and(|codes| codes.fine_table.is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::delta::{Preamble, QuantizerChange};
+    use vecgraft_distance::{CodeLayout, CodeShape, TrainingSample};
+    use vecgraft_model::*;
+
+    #[test]
+    fn free_the_fine_codes_with_the_last_code_table() {
+        let (format, metric) = (
+            VectorFormat {
+                element_type: ElementType::Float32,
+                dimension: 4,
+            },
+            Metric::L2,
+        );
+        let config = Config::new(&VectorOptions {
+            algorithm: VectorAlgorithm::Graph,
+            format,
+            metric,
+            target_recall: DEFAULT_TARGET_RECALL,
+            m: None,
+            ef_construction: None,
+            ef_runtime: None,
+            compression: Some(Compression::Sq8),
+        });
+        let vectors =
+            Vec::from_iter((0..64_u16).flat_map(|own| f32::from(own * own % 31).to_le_bytes()));
+        let shape = CodeShape {
+            layout: CodeLayout::Uniform,
+            line_count: 1,
+        };
+        let quantizer = TrainingSample::new(metric, format, &vectors).train_quantizer(shape);
+        let (mut view, mut tables) = (View::default(), Vec::new());
+        let begin = QuantizerChange::Begin(quantizer);
+        for change in [
+            begin.clone(),
+            QuantizerChange::Switch,
+            begin,
+            QuantizerChange::Switch,
+            QuantizerChange::Switch,
+        ] {
+            assert!(
+                tables
+                    .iter()
+                    .all(|table: &std::sync::Weak<_>| table.strong_count() > 0)
+            );
+            let preamble = Preamble {
+                header: view.header,
+                entry_points: None,
+                quantizer_change: Some(change),
+            };
+            preamble.update_view(&mut view, &config).unwrap();
+            tables.extend(view.find_fine_table().map(Arc::downgrade));
+        }
+        assert_eq!(tables.len(), 4);
+        assert!(tables.iter().all(|table| table.strong_count() == 0));
     }
 }

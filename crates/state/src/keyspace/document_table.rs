@@ -2,15 +2,23 @@
 //!
 //! The key table uses linear hashing with chains through the slots. It splits one bucket per
 //! insert, so it never rehashes as a whole and never holds two copies.
+//!
+//! Clients can choose keys that share a bucket. So a chain has a bounded length, and further slots of
+//! its bucket are in an ordered set.
 
-use super::PREFETCH_GROUP_SIZE;
 use super::arena::{Arena, CellAddress};
+use super::{PREFETCH_GROUP_SIZE, compute_table_hash};
 use crate::document::Document;
+use std::collections::BTreeSet;
 use vecgraft_memory::{Buffer, prefetch_bytes};
 
 const NO_SLOT: u32 = u32::MAX;
 /// The size of the bitmap with which a rebuild of the key table looks for repeated keys.
 const HASH_BITS_PER_SLOT: usize = 8;
+/// Random keys reach this length in fewer than one bucket in 10^9.
+const MAX_CHAIN_LENGTH: usize = 16;
+/// An entry of `overflow_slots`, with the overhead of the B-tree.
+const OVERFLOW_ENTRY_BYTES: usize = 28;
 
 #[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
@@ -27,6 +35,8 @@ pub struct DocumentTable {
     slots: Buffer<Slot>,
     /// First slot of each chain. Never empty.
     buckets: Buffer<u32>,
+    /// The stripe hash, the `compute_table_hash` and the index of each occupied slot that is in no chain.
+    overflow_slots: BTreeSet<(u32, u64, u32)>,
     arena: Arena,
     first_free_index: u32,
     document_count: u32,
@@ -40,6 +50,7 @@ impl Default for DocumentTable {
         Self {
             slots: Buffer::default(),
             buckets,
+            overflow_slots: BTreeSet::new(),
             arena: Arena::default(),
             first_free_index: NO_SLOT,
             document_count: 0,
@@ -66,6 +77,7 @@ impl DocumentTable {
     pub fn get_memory_bytes(&self) -> usize {
         self.slots.get_memory_bytes()
             + self.buckets.get_memory_bytes()
+            + self.overflow_slots.len() * OVERFLOW_ENTRY_BYTES
             + self.arena.get_memory_bytes()
     }
 
@@ -105,9 +117,13 @@ impl DocumentTable {
             let bucket_index = self.get_bucket_index(bucket_hash);
             let bit_index = bucket_hash as usize & (bit_count - 1);
             let (word, bit) = (&mut seen_hashes[bit_index / 64], 1 << (bit_index % 64));
-            if std::mem::replace(word, *word | bit) & bit != 0
-                && (self.iterate_chain(bucket_index))
-                    .any(|(_, slot)| slot.bucket_hash == bucket_hash)
+            // So a chain exceeds its length by at most one slot for each of its bits.
+            let may_repeat = std::mem::replace(word, *word | bit) & bit != 0;
+            let is_full = may_repeat && self.is_chain_full(bucket_index);
+            if is_full
+                || may_repeat
+                    && (self.iterate_chain(bucket_index))
+                        .any(|(_, slot)| slot.bucket_hash == bucket_hash)
             {
                 let key = Document::from_valid_bytes(self.arena.get_bytes(cell)).get_key();
                 let stripe_hash = bucket_hash.reverse_bits();
@@ -115,8 +131,7 @@ impl DocumentTable {
                     repeated_keys.push((stripe_hash, key.to_vec()));
                 }
             }
-            self.slots[slot_index].next_index =
-                std::mem::replace(&mut self.buckets[bucket_index], slot_index as u32);
+            self.link_slot(slot_index as u32, (!is_full).then_some(bucket_index));
         }
         repeated_keys
     }
@@ -146,6 +161,55 @@ impl DocumentTable {
                 )
             })
             .find(|(_, document)| document.get_key() == key)
+            .or_else(|| match self.overflow_slots.is_empty() {
+                true => None,
+                false => self.find_overflow_document(stripe_hash, key),
+            })
+    }
+
+    #[cold]
+    fn find_overflow_document(&self, stripe_hash: u32, key: &[u8]) -> Option<(u32, Document<'_>)> {
+        let table_hash = compute_table_hash(key);
+        (self
+            .overflow_slots
+            .range((stripe_hash, table_hash, 0)..=(stripe_hash, table_hash, u32::MAX)))
+        .filter_map(|&(.., slot_index)| Some((slot_index, self.get_document(slot_index)?)))
+        .find(|(_, document)| document.get_key() == key)
+    }
+
+    #[cold]
+    fn create_overflow_entry(&self, slot_index: u32) -> (u32, u64, u32) {
+        let document = self
+            .get_document(slot_index)
+            .expect("the slot must be occupied");
+        (
+            self.get_stripe_hash(slot_index),
+            compute_table_hash(document.get_key()),
+            slot_index,
+        )
+    }
+
+    #[inline]
+    fn is_chain_full(&self, bucket_index: usize) -> bool {
+        self.iterate_chain(bucket_index)
+            .nth(MAX_CHAIN_LENGTH - 1)
+            .is_some()
+    }
+
+    /// Adds an occupied slot to the chain of `bucket_index`, or else to `overflow_slots`.
+    #[inline]
+    fn link_slot(&mut self, slot_index: u32, bucket_index: Option<usize>) {
+        match bucket_index {
+            Some(index) => {
+                self.slots[slot_index as usize].next_index =
+                    std::mem::replace(&mut self.buckets[index], slot_index)
+            }
+            None => {
+                _ = self
+                    .overflow_slots
+                    .insert(self.create_overflow_entry(slot_index))
+            }
+        }
     }
 
     /// Stores a document whose key is absent, and returns its slot index.
@@ -168,8 +232,12 @@ impl DocumentTable {
         self.slots[slot_index as usize] = Slot {
             cell: self.arena.allocate_cell(slot_index, document.get_bytes()),
             bucket_hash,
-            next_index: std::mem::replace(&mut self.buckets[bucket_index], slot_index),
+            next_index: NO_SLOT,
         };
+        self.link_slot(
+            slot_index,
+            (!self.is_chain_full(bucket_index)).then_some(bucket_index),
+        );
         self.document_count += 1;
         self.document_bytes += document.get_bytes().len() as u64;
         slot_index
@@ -192,10 +260,16 @@ impl DocumentTable {
         let slot = self.slots[slot_index as usize];
         let bucket_index = self.get_bucket_index(slot.bucket_hash);
         let predecessor = (self.iterate_chain(bucket_index))
-            .take_while(|(index, _)| *index != slot_index)
+            .map(|(index, _)| index)
+            .take_while(|&index| index != slot_index)
             .last();
+        let is_in_overflow = !self.overflow_slots.is_empty()
+            && self
+                .overflow_slots
+                .remove(&self.create_overflow_entry(slot_index));
         match predecessor {
-            Some((index, _)) => self.slots[index as usize].next_index = slot.next_index,
+            _ if is_in_overflow => {}
+            Some(index) => self.slots[index as usize].next_index = slot.next_index,
             None => self.buckets[bucket_index] = slot.next_index,
         }
         self.free_cell(slot_index);
@@ -220,7 +294,15 @@ impl DocumentTable {
         let level = self.buckets.len().ilog2();
         let is_split = (bucket_index | 1 << level) < self.buckets.len();
         let bucket_width = 1 << (32 - level - u32::from(is_split));
-        (u64::from(stripe_hash) | (bucket_width - 1)) + 1
+        let last_hash = u64::from(stripe_hash) | (bucket_width - 1);
+        if !self.overflow_slots.is_empty() {
+            (self
+                .overflow_slots
+                .range((stripe_hash, 0, 0)..=(last_hash as u32, u64::MAX, u32::MAX)))
+            .filter_map(|&(.., slot_index)| self.get_document(slot_index))
+            .for_each(visit);
+        }
+        last_hash + 1
     }
 
     /// Prefetches the first two slots of about `bucket_count` buckets from `stripe_hash` on, for
@@ -319,6 +401,49 @@ pub fn prefetch_lookups<'a>(lookups: impl Iterator<Item = (&'a DocumentTable, u3
             Some(slot) if slot.bucket_hash == bucket_hash => table.prefetch_document(slot_index),
             Some(slot) => table.prefetch_slot(slot.next_index),
             None => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::varint::push_string;
+
+    #[test]
+    fn bound_the_chains_of_keys_that_share_a_hash_or_a_bucket() {
+        const KEY_COUNT: u32 = 3000;
+        let get_hash =
+            |number: u32| [7, number, number.wrapping_mul(0x9e37_79b9)][number as usize % 3];
+        let [mut inserted, mut appended] = [(); 2].map(|()| DocumentTable::default());
+        for number in 0..KEY_COUNT {
+            let mut bytes = Vec::new();
+            push_string(&mut bytes, &number.to_le_bytes());
+            bytes.push(0);
+            inserted.insert_document(get_hash(number), Document::parse(&bytes).unwrap());
+            appended.append_document(get_hash(number), Document::parse(&bytes).unwrap());
+        }
+        assert!(appended.rebuild_key_table().is_empty());
+        for mut table in [inserted, appended] {
+            let lengths = (0..table.buckets.len()).map(|index| table.iterate_chain(index).count());
+            assert!(lengths.max() <= Some(MAX_CHAIN_LENGTH + 4 * HASH_BITS_PER_SLOT));
+            for number in 0..KEY_COUNT {
+                if number % 500 == 0 {
+                    let (mut hash, mut count) = (0, 0);
+                    while hash < 1 << 32 {
+                        hash = table.scan_bucket(hash as u32, |_| count += 1);
+                    }
+                    assert_eq!(count, KEY_COUNT - number);
+                }
+                let key = number.to_le_bytes();
+                assert_eq!(
+                    table.find_document(get_hash(number), &key).unzip().0,
+                    Some(number)
+                );
+                table.remove_document(number);
+                assert!(table.find_document(get_hash(number), &key).is_none());
+            }
+            assert!(table.overflow_slots.is_empty());
         }
     }
 }

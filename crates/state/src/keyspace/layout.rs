@@ -6,6 +6,9 @@
 //! Adjacent stripes form up to `MAX_GROUP_COUNT` *groups*, whose documents share their slot filters. So
 //! the memory of those does not depend on the shard count.
 
+use hashbrown::DefaultHashBuilder;
+use std::hash::BuildHasher;
+use std::sync::LazyLock;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub const MAX_SHARD_COUNT: u32 = 1024;
@@ -33,6 +36,14 @@ impl KeyHash {
     pub fn compute_hash(key: &[u8]) -> Self {
         Self(xxh3_64(key) >> (64 - HASH_BITS))
     }
+}
+
+/// Returns the hash for tables of keys. It is random in each process, whereas clients can choose any
+/// number of keys with one [`KeyHash`].
+#[inline]
+pub(crate) fn compute_table_hash(key: &[u8]) -> u64 {
+    static HASHER: LazyLock<DefaultHashBuilder> = LazyLock::new(DefaultHashBuilder::default);
+    HASHER.hash_one(key)
 }
 
 /// A document's shard and its index there. Stable while the key exists; valid on one node only.

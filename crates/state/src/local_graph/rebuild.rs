@@ -23,15 +23,24 @@ impl Store {
         self.state.write().finish_torn_copy();
     }
 
+    /// Like [`Self::repair_labels`], for a store with all vectors. It also frees the graphs, because
+    /// the memory may not hold them beside their replacements.
+    pub fn discard_graphs(&self) {
+        self.repair_labels();
+        let _gate = self.apply_gate.write();
+        for table in (self.state.read().tables.iter()).filter(|own| own.graph.load().is_some()) {
+            (table.graph).store(Some(Arc::new(Graph::new(&table.options))));
+        }
+    }
+
     /// Replaces all labels, and empties all graphs, of a store that is not serving and whose
     /// documents and vectors are exact. Until the rebuild ends, only it may change the store.
     pub fn begin_rebuild(&self) -> Rebuild<'_> {
-        self.repair_labels();
+        self.discard_graphs();
         let _gate = self.apply_gate.write();
         let mut pending_links = PendingLinks::default();
         for table in &self.state.read().tables {
             if table.graph.load().is_some() {
-                (table.graph).store(Some(Arc::new(Graph::new(&table.options))));
                 let mut nodes = Vec::new();
                 table.list_labeled_nodes(0..table.get_slot_count(), &mut nodes);
                 pending_links.add_nodes(table.id, nodes);

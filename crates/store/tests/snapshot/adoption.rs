@@ -52,6 +52,20 @@ fn adopt_the_shared_graph_under_writes_and_index_changes() {
 }
 
 #[test]
+fn free_damaged_graphs_before_their_replacements_are_fetched() {
+    let mut source = Source::new(1, 4, 600);
+    source.write_documents(200);
+    let store = create_rebuilt_store(&source);
+    assert!(store.get_graph_bytes() > 0);
+    store.discard_graphs();
+    let loader = load_links(&mut source, |source, _| source.write_documents(10));
+    source.update_replica(&store);
+    assert_eq!(store.get_graph_bytes(), 0);
+    adopt_graph(&source, &store, loader).unwrap();
+    source.assert_equal_state(&store);
+}
+
+#[test]
 fn keep_the_local_graph_when_the_fetched_links_are_damaged() {
     let mut source = Source::new(1, 4, 600);
     source.write_documents(200);

@@ -1,6 +1,7 @@
 //! Snapshots under writes, damaged snapshots, and adoption of the shared graph.
 
 mod adoption;
+mod colliding_keys;
 mod damage;
 mod first_stage;
 mod interleaving;
