@@ -319,6 +319,16 @@ def test_charge_the_numbers_of_a_quantile_before_they_are_stored(cluster):
     assert primary.read_memory_bytes("VmHWM") < peak_bytes + (200 << 20)
 
 
+def test_take_no_memory_for_each_repeated_tag_or_separator(primary):
+    primary.execute("FT.CREATE", "i", "SCHEMA", "tags", "TAG")
+    primary.execute("HSET", "d", "tags", "a," * (8 << 20))
+    peak_bytes = primary.read_memory_bytes("VmHWM")
+    assert primary.execute("FT.TAGVALS", "i", "tags") == [b"a"]
+    steps = """APPLY "split('b,c', @tags, @tags)" AS x GROUPBY 1 @x"""
+    assert aggregate([primary], "*", steps) == [{"x": "b"}, {"x": "c"}]
+    assert primary.read_memory_bytes("VmHWM") < peak_bytes + (200 << 20)
+
+
 def test_keep_the_order_by_distance_among_the_ties_of_a_sort(nodes):
     query, parameters = "*=>[KNN 60 @v $q AS d]", ("PARAMS", 2, "q", encode_vector([0, 0]))
     rows = aggregate(nodes, query, "LOAD 2 @__key @stars", *parameters)

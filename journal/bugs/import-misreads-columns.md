@@ -6,7 +6,7 @@ Found by independent testers (models), whose parts were plain use and assumption
 
 **Cause.** Every unindexed list of floats counted as a vector, and the separator was checked only for a `TAG` field. The unit and the index exist only in the metadata of Arrow and pandas. Only Delta tables were recognized.
 
-**Fix.** A list of under 32 floats is a vector only if nothing else is a better candidate; otherwise it is text, which loses nothing. An ambiguous comma is an error. Both kinds of metadata are read. Hudi and Iceberg tables are refused, also by their partitions.
+**Fix.** The first rows decide for a whole column: lists of several lengths, and short ones beside a longer vector, are text, which loses nothing. A first attempt decided by the longest list, and took a short matrix for text; an independent tester (a model) found both. An ambiguous comma is an error. Both kinds of metadata are read. Hudi and Iceberg tables are refused, also by their partitions.
 
 **Cost.** An unindexed list with a comma in an element, which 0.4.0 joined, needs an index or `--columns`. A short second vector needs its index first.
 

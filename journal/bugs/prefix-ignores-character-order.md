@@ -6,8 +6,9 @@ Found by an independent tester (a model), whose part was clients and connectors.
 
 **Cause.** Each such character is a word, and a term with `*` became a conjunction of its words.
 
-**Fix.** The whole words of the term must also be a phrase. A character that is always a word counts as whole beside the `*`. A partial Latin word may still be anywhere in the document, as `docs/text.md` says of `3.5*`.
+**Fix.** The words of a term without a separator must be consecutive in the value, those beside the `*` as parts. A first attempt made a phrase of the words that
+seemed whole. An independent tester (a model) showed that it missed Thai titles, where a mark extends the last character.
 
-**Cost.** Such a term needs a phrase check.
+**Cost.** Such a term reads the values of the documents that have all its words.
 
 **Test.** `test_keep_the_order_of_characters_beside_a_star`.

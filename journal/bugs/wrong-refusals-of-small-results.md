@@ -6,7 +6,7 @@ Found by independent testers (models), whose parts were queries and writes.
 
 **Cause.** `FT.TAGVALS` grouped by the stored value, and split the groups afterwards. `FIRST_VALUE` and `RANDOM_SAMPLE` never released a replaced value. The limit counted payload tables.
 
-**Fix.** `FT.TAGVALS` splits each value first. A replaced value is released. The limit leaves out the payload tables that take new values, of which there is one for each slot size.
+**Fix.** `FT.TAGVALS` adds each tag of a value to its group. A first attempt listed the tags before it charged them, and one that sorted the separators of `split` did the same; an independent tester (a model) got a node killed with each. A replaced value is released. The limit leaves out the payload tables that take new values, of which there is one for each slot size.
 
 **Cost.** None.
 

@@ -348,3 +348,12 @@ def test_name_a_corrupt_parquet_file_that_makes_the_library_panic(primary, tmp_p
             outputs.append(process.communicate(timeout=60)[0])
             assert process.returncode in (0, 1), outputs[-1]
     assert any("a.parquet: it is a corrupt Parquet file" in output for output in outputs)
+
+
+def test_decide_for_a_whole_column_whether_its_lists_are_vectors(import_fields, tmp_path):
+    rows = [{"id": count, "prices": [19.99] * count} for count in (3, 32)]
+    (tmp_path / "a.jsonl").write_text(format_lines(rows))
+    prices = {fields[b"prices"] for fields in import_fields("a.jsonl").values()}
+    assert prices == {b",".join([b"19.99"] * count) for count in (3, 32)}
+    np.save(tmp_path / "a.npy", np.ones((1, 1)))
+    assert import_fields("a.npy --rename v=w") == {b"doc:0": {b"w": encode_vector([1])}}

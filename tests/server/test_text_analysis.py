@@ -171,3 +171,8 @@ def test_keep_the_order_of_characters_beside_a_star(primary):
         primary.execute("HSET", title, "title", title)
     for query in ["上海*", "*上海", "*上海*", "上海市ip*"]:
         assert search_keys(primary, query) == ["上海市 iphone"], query
+    # Most of these prefixes end before a mark, which belongs to the same word.
+    title = "รองเท้าผ้าใบ"
+    primary.execute("HSET", "thai", "title", title)
+    for length in range(1, len(title) + 1):
+        assert search_keys(primary, title[:length] + "*") == ["thai"], length

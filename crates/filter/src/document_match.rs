@@ -51,7 +51,11 @@ pub(crate) fn matches_predicate(
         Predicate::Or(operands) => operands.iter().any(matches),
         Predicate::Not(operand) => !matches(operand),
         // Each of these splits a whole value, and a query can have thousands.
-        Predicate::Terms { .. } | Predicate::Phrase { .. } if is_cancelled() => false,
+        Predicate::Terms { .. } | Predicate::Phrase { .. } | Predicate::Value { .. }
+            if is_cancelled() =>
+        {
+            false
+        }
         Predicate::Terms { field_index, terms } => get_value(*field_index).is_some_and(|value| {
             contains_any_term(&definition.fields[*field_index].kind, value, terms)
         }),

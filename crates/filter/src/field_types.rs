@@ -5,7 +5,8 @@
 
 use crate::geo::{Circle, encode_point, parse_point};
 use crate::numeric_index::{encode_key, parse_numeric};
-use vecgraft_model::{FieldKind, GeoPoint, quote_bytes};
+use bytes::Bytes;
+use vecgraft_model::{Affix, FieldKind, GeoPoint, quote_bytes};
 
 /// Returns the number under which a value is indexed, or `None` if it is invalid or `kind` has terms.
 #[inline]
@@ -41,14 +42,31 @@ pub(crate) enum ValueCheck {
     InCircle(Box<Circle>),
     /// A TEXT value has no byte, or a TAG value has no tag.
     IsEmpty,
+    /// The result of `join_words` for a TEXT value has these bytes.
+    HasWords(Bytes),
+}
+
+/// Returns the words of `text`, with a byte that no word has before, between and after them.
+fn join_words(text: &[u8]) -> Vec<u8> {
+    let mut joined = vec![0];
+    crate::tokenizer::visit_words(text, |word| joined.extend(word.iter().chain(&[0])));
+    joined
 }
 
 impl ValueCheck {
+    /// The words of `phrase`, of which there is at least one, are consecutive. One beside a `*` is a part.
+    pub fn from_partial_phrase(phrase: &[u8], affix: Affix) -> Self {
+        let joined = Bytes::from(join_words(phrase));
+        let end = joined.len() - usize::from(affix != Affix::Suffix);
+        Self::HasWords(joined.slice(usize::from(affix != Affix::Prefix)..end))
+    }
+
     pub fn matches_value(&self, kind: &FieldKind, value: &[u8]) -> bool {
         match self {
             Self::InCircle(circle) => {
                 parse_field_key(kind, value).is_some_and(|key| circle.contains_key(key))
             }
+            Self::HasWords(words) => memchr::memmem::find(&join_words(value), words).is_some(),
             Self::IsEmpty if *kind == FieldKind::Text => value.is_empty(),
             Self::IsEmpty => {
                 let mut has_term = false;

@@ -146,6 +146,12 @@ fn check_rows(
                 check.matches_value(kind, value)
             })
         }
+        Predicate::Value {
+            field_index,
+            check: check @ ValueCheck::HasWords(_),
+        } => check_values(reader, *field_index, rows, candidates, |kind, value| {
+            check.matches_value(kind, value)
+        }),
         Predicate::VectorRange { .. } | Predicate::Keys(_) => {
             reader.check_cancellation();
             find_listed_rows(reader, predicate).map_or(0, |matches| {

@@ -3,6 +3,7 @@
 use crate::analyzer::StopWords;
 use crate::compiler::Compiler;
 use crate::expansion::Pattern;
+use crate::field_types::ValueCheck;
 use crate::predicate::Predicate;
 use crate::scoring::Source;
 use crate::stemmer::Stemmer;
@@ -64,13 +65,15 @@ impl Compiler<'_> {
                     self.compile_word(&field_indexes, &[form])
                 };
                 let mut operands = Vec::from_iter(words.iter().enumerate().map(compile_word));
-                // The whole words are consecutive. A Chinese character is one even beside the `*`.
-                let is_partial = |word: &Term| split_words(&word.bytes.repeat(2)).count() == 1;
-                let start = usize::from(affix != Affix::Prefix && is_partial(&words[0]));
-                let end = words.len()
-                    - usize::from(affix != Affix::Suffix && is_partial(&words[words.len() - 1]));
-                if end > start + 1 {
-                    operands.push(compile_phrase_in_fields(&field_indexes, &words[start..end]));
+                // Chinese, Japanese and Thai have several words without a separator between them.
+                let is_separator = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric();
+                if words.len() > 1 && !phrase.iter().any(is_separator) {
+                    let check = ValueCheck::from_partial_phrase(phrase, affix);
+                    let checks = field_indexes.iter().map(|&field_index| Predicate::Value {
+                        field_index,
+                        check: check.clone(),
+                    });
+                    operands.push(Predicate::unite_operands(checks));
                 }
                 Predicate::intersect_operands(operands)
             }
@@ -81,7 +84,9 @@ impl Compiler<'_> {
                         self.add_form(&field_indexes, &WordForm::Written(word.clone()), |_, _| {});
                     }
                 }
-                compile_phrase_in_fields(&field_indexes, &words)
+                Predicate::unite_operands(
+                    (field_indexes.iter()).map(|&field_index| compile_phrase(field_index, &words)),
+                )
             }
         }))
     }
@@ -201,10 +206,6 @@ pub(crate) fn is_punctuation_term(filter: &Filter) -> bool {
         Filter::Weighted(operand, _) => is_punctuation_term(operand),
         _ => false,
     }
-}
-
-fn compile_phrase_in_fields(field_indexes: &[usize], words: &[Term]) -> Predicate {
-    Predicate::unite_operands((field_indexes.iter()).map(|&own| compile_phrase(own, words)))
 }
 
 fn compile_phrase(field_index: usize, words: &[Term]) -> Predicate {

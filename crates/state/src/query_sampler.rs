@@ -184,6 +184,13 @@ impl QuerySampler {
         {
             match filter {
                 Filter::All => queues.add_query((table.id, false), vector),
+                // A primary of cluster version 4 cannot decode `Query`, which only changes stop words.
+                Filter::And(operands)
+                    if let [conditions @ .., Filter::Query(query)] = &operands[..] =>
+                {
+                    let filter = Filter::And([conditions, std::slice::from_ref(query)].concat());
+                    queues.add_filtered_query(table.id, vector, &filter)
+                }
                 filter => queues.add_filtered_query(table.id, vector, filter),
             }
         }

@@ -8,7 +8,7 @@ use crate::source::{FileFormat, Input};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use vecgraft_client::resp::encode_command;
 use vecgraft_model::POSITION_FIELD;
 
@@ -47,8 +47,8 @@ pub struct Encoder<'a> {
     pub indexes: &'a [Index],
     /// That of `--index`, which must cover each key that the import builds.
     pub named_index: Option<&'a Index>,
-    /// The fields whose lists of numbers are vectors unless an index has another type for them.
-    pub vector_fields: &'a BTreeSet<Vec<u8>>,
+    /// Whether the first rows have shown the lists of numbers of an unindexed field to be vectors.
+    pub is_vector_by_field: &'a BTreeMap<Vec<u8>, bool>,
 }
 
 impl Encoder<'_> {
@@ -196,7 +196,7 @@ impl Encoder<'_> {
             let bytes = FieldRules::from_definitions(list_definitions(self.indexes, key, name))
                 .and_then(|mut rules| {
                     rules.is_named_as_vector = self.mapping.is_vector_field(name);
-                    rules.has_vector_lists = self.vector_fields.contains(name);
+                    rules.has_vector_lists = self.is_vector_by_field.get(name).copied();
                     rules.encode_value(value, row.key.is_some())
                 })
                 .with_context(|| format!("field {}", quote_name(name)))?;

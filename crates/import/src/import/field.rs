@@ -10,7 +10,7 @@ use jiff::tz::Offset;
 use std::borrow::Cow;
 use vecgraft_model::{ElementType, VectorFormat, quote_bytes};
 
-/// A list of this many floats is a vector unless an index has another type for it.
+/// Lists of this many floats are vectors, if they have one length and no index has another type for them.
 pub const MIN_EVIDENT_DIMENSION: usize = 32;
 
 /// What the indexes that cover a key demand of one of its fields.
@@ -25,8 +25,8 @@ pub struct FieldRules<'a> {
     is_indexed: bool,
     /// By `--field`.
     pub is_named_as_vector: bool,
-    /// The first rows have shown that the field's lists of numbers are vectors.
-    pub has_vector_lists: bool,
+    /// Whether the field's lists of numbers are vectors. `None` if the first rows have no such list.
+    pub has_vector_lists: Option<bool>,
 }
 
 impl<'a> FieldRules<'a> {
@@ -66,9 +66,12 @@ impl<'a> FieldRules<'a> {
     ) -> Result<Option<Cow<'value, [u8]>>> {
         let is_vector_list = match value {
             Value::Floats(floats, _) => {
-                self.has_vector_lists || is_verbatim || floats.len() >= MIN_EVIDENT_DIMENSION
+                is_verbatim
+                    || (self.has_vector_lists).unwrap_or(floats.len() >= MIN_EVIDENT_DIMENSION)
             }
-            Value::List(elements) => self.has_vector_lists || is_incomplete_vector(elements),
+            Value::List(elements) => {
+                self.has_vector_lists == Some(true) || is_incomplete_vector(elements)
+            }
             _ => false,
         };
         let is_vector = self.vector_format.is_some()

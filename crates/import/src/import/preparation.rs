@@ -25,8 +25,8 @@ pub struct Schema {
     named_index: Option<bytes::Bytes>,
     /// The cluster does not have that index yet.
     is_named_index_new: bool,
-    /// See `Sample::list_vector_fields`.
-    vector_fields: BTreeSet<Vec<u8>>,
+    /// See `Sample::classify_lists`.
+    is_vector_by_field: BTreeMap<Vec<u8>, bool>,
 }
 
 impl Schema {
@@ -41,7 +41,7 @@ impl Schema {
             indexes,
             named_index: None,
             is_named_index_new: false,
-            vector_fields: BTreeSet::new(),
+            is_vector_by_field: BTreeMap::new(),
         };
         let Some(sample) = sample else {
             return Ok(schema);
@@ -72,7 +72,7 @@ impl Schema {
                 }
             }
         }
-        schema.vector_fields = sample.list_vector_fields(mapping, &schema.indexes);
+        schema.is_vector_by_field = sample.classify_lists(mapping, &schema.indexes);
         // The named index comes first, so that the message is about it.
         let named_index = schema.find_named_index().map(std::slice::from_ref);
         for indexes in named_index.into_iter().chain([&schema.indexes[..]]) {
@@ -92,7 +92,7 @@ impl Schema {
             mapping,
             indexes: &self.indexes,
             named_index: self.find_named_index(),
-            vector_fields: &self.vector_fields,
+            is_vector_by_field: &self.is_vector_by_field,
         }
     }
 
@@ -148,15 +148,15 @@ impl Sample<'_> {
         })
     }
 
-    /// Returns the fields whose lists of numbers are vectors even without an index or `--field`.
+    /// Tells for each field with a list of floats whether it is a vector even without an index.
     ///
-    /// Coordinates and sizes are lists of floats too. So short lists are vectors only if they have one
-    /// length, and no flag, column or index has a longer vector.
-    fn list_vector_fields(&self, mapping: &Mapping, indexes: &[Index]) -> BTreeSet<Vec<u8>> {
-        let mut lengths = BTreeMap::<&[u8], BTreeSet<usize>>::new();
+    /// Coordinates, sizes and prices are lists of floats too. So most lists of a vector have one length.
+    /// If that is short, all have it, and no flag, column or index has a longer vector.
+    fn classify_lists(&self, mapping: &Mapping, indexes: &[Index]) -> BTreeMap<Vec<u8>, bool> {
+        let mut lengths = BTreeMap::<&[u8], Vec<usize>>::new();
         for (field, value) in self.list_values(mapping) {
             if let Value::Floats(floats, _) = value {
-                lengths.entry(field).or_default().insert(floats.len());
+                lengths.entry(field).or_default().push(floats.len());
             }
         }
         for (field, value) in self.list_values(mapping) {
@@ -164,20 +164,27 @@ impl Sample<'_> {
                 lengths.extend((!elements.is_empty()).then_some(elements.len()));
             }
         }
+        lengths.values_mut().for_each(|own| own.sort_unstable());
         let prefix = mapping.get_prefix(self.has_whole_keys()).as_bytes();
         let dimensions = (indexes.iter().filter(|index| index.covers_key(prefix)))
             .flat_map(Index::list_vector_fields)
             .map(|(_, format, _)| format.dimension as usize);
-        let regular_lengths = lengths.values().filter(|own| own.len() == 1).flatten();
-        let max_length = regular_lengths.copied().chain(dimensions).max();
-        let is_vector = |own: &BTreeSet<usize>| {
-            let length = own.last().copied();
-            length >= Some(MIN_EVIDENT_DIMENSION)
-                || mapping.field.is_none() && own.len() == 1 && length == max_length
-                || self.has_whole_keys()
+        let is_regular = |own: &[usize]| own.first() == own.last();
+        let regular_lengths = lengths.values().filter(|own| is_regular(own));
+        let max_length = regular_lengths.map(|own| own[0]).chain(dimensions).max();
+        let has_only_vectors =
+            self.has_whole_keys() || self.input.get_format() == Some(FileFormat::Matrix);
+        let is_vector = |own: &[usize]| {
+            let median = own[own.len() / 2];
+            let median_count = own.iter().filter(|&&length| length == median).count();
+            has_only_vectors
+                || median >= MIN_EVIDENT_DIMENSION && 2 * median_count > own.len()
+                || mapping.field.is_none() && is_regular(own) && Some(median) == max_length
         };
-        lengths.retain(|_, own| is_vector(own));
-        lengths.into_keys().map(<[u8]>::to_vec).collect()
+        (lengths
+            .iter()
+            .map(|(field, own)| (field.to_vec(), is_vector(own))))
+        .collect()
     }
 
     fn list_fields<'a>(&'a self, mapping: &'a Mapping) -> BTreeSet<&'a [u8]> {
@@ -273,9 +280,10 @@ fn plan_index(name: &str, options: &ImportOptions, sample: &Sample) -> Result<In
     }
     // A single candidate stays, so that the error names its row with another length.
     if lengths.len() > 1 {
-        let vector_fields = sample.list_vector_fields(mapping, &[]);
+        let is_vector_by_field = sample.classify_lists(mapping, &[]);
         lengths.retain(|field, lengths| {
-            vector_fields.contains(*field) && lengths.iter().all(|length| *length == lengths[0])
+            is_vector_by_field.get(*field) == Some(&true)
+                && lengths.iter().all(|length| *length == lengths[0])
         });
     }
     ensure!(

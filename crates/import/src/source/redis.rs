@@ -135,8 +135,11 @@ impl RedisInput {
              import from the primary, or promote it with REPLICAOF NO ONE",
             url.address
         );
-        // Any other error, such as the MOVED of a cluster, shows that the command exists.
-        let is_unknown = |refusal: &Refusal| refusal.message.starts_with("ERR unknown command");
+        // Any other error, such as the MOVED of a cluster, shows that this user has the command.
+        let is_unknown = |refusal: &Refusal| {
+            let message = &refusal.message;
+            message.starts_with("ERR unknown command") || message.contains("'pexpiretime' command")
+        };
         let has_expiry_times = match connection.call_binary_command(&[b"PEXPIRETIME", b"key"]) {
             Ok(_) => true,
             Err(error) => !is_unknown(&error.downcast()?),

@@ -5,7 +5,7 @@ use jiff::civil::DateTime;
 use jiff::fmt::strtime::BrokenDownTime;
 use jiff::tz::Offset;
 use jiff::{Timestamp, fmt::strtime};
-use smallvec::SmallVec;
+use roaring::RoaringBitmap;
 use std::ops::{Range, RangeInclusive};
 use vecgraft_filter::{compute_distance_meters, parse_point};
 use vecgraft_model::{CommandError, GeoPoint, Value, format_number, quote_bytes};
@@ -188,11 +188,21 @@ fn list_characters(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
 }
 
 /// Returns whether a character is one of those of `text`.
-fn create_character_check(text: &[u8]) -> impl Fn(&[u8]) -> bool {
-    let characters = list_characters(text).map(|(_, character)| character);
-    let mut characters = SmallVec::<[_; 8]>::from_iter(characters);
-    characters.sort_unstable();
-    move |character| characters.binary_search(&character).is_ok()
+fn create_character_check(text: &[u8]) -> impl Fn(&[u8]) -> bool + use<> {
+    // No byte of a longer character is 0.
+    let encode =
+        |character: &[u8]| (character.iter()).fold(0, |code, &own| code << 8 | u32::from(own));
+    let (mut has_byte, mut codes) = ([false; 256], RoaringBitmap::new());
+    for (_, character) in list_characters(text) {
+        match *character {
+            [byte] => has_byte[usize::from(byte)] = true,
+            _ => _ = codes.insert(encode(character)),
+        }
+    }
+    move |character| match *character {
+        [byte] => has_byte[usize::from(byte)],
+        _ => codes.contains(encode(character)),
+    }
 }
 
 fn split_text(values: &[Value]) -> FunctionResult {

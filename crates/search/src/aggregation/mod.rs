@@ -133,7 +133,7 @@ pub(crate) fn list_tags_at_pin(
         ..Pipeline::default()
     };
     let mut run = PipelineRun::bind_pipeline(&pipeline, &index.definition, &[])?;
-    run.split_tags_first(field.kind.clone());
+    run.group_by_tags(field.kind.clone());
     let groups = run_pipeline(store, pin, &[], index, search, run, context)?;
     let (mut tags, mut memory) = (Vec::new(), memory::PipelineMemory::default());
     for (_, value) in groups.list_rows().flatten() {

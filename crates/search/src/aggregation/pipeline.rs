@@ -24,8 +24,8 @@ enum Step {
         slot_index: usize,
     },
     Filter(BoundExpression),
-    /// Replaces the value of the only slot by the list of its tags.
-    SplitTags(FieldKind),
+    /// Has one group for each tag of the only slot.
+    GroupTags(FieldKind, GroupTable),
     Limit(Range<usize>),
     Sort(RowSorter),
     Group(GroupTable),
@@ -139,9 +139,9 @@ impl<'a> PipelineRun<'a> {
         })
     }
 
-    /// Makes the steps see each tag of the only input, which is a field of `kind`.
-    pub(super) fn split_tags_first(&mut self, kind: FieldKind) {
-        self.steps.insert(0, (Step::SplitTags(kind), 0));
+    /// Makes the first step, which groups by a field of `kind` alone, group by each of its tags.
+    pub(super) fn group_by_tags(&mut self, kind: FieldKind) {
+        self.steps[0].0 = Step::GroupTags(kind, GroupTable::new(vec![0], Vec::new()));
     }
 
     /// Returns the fields that the hits of `collect_hits` must have.
@@ -159,9 +159,8 @@ impl<'a> PipelineRun<'a> {
     /// Returns whether the result is the same for every order of the hits.
     pub(super) fn accepts_unordered_rows(&self) -> bool {
         let mut steps = self.steps.iter().map(|(step, _)| step);
-        let first_step =
-            steps.find(|step| matches!(step, Step::Limit(_) | Step::Sort(_) | Step::Group(_)));
-        matches!(first_step, Some(Step::Group(table)) if !table.needs_ordered_rows())
+        let first_step = steps.find(|step| !matches!(step, Step::Apply { .. } | Step::Filter(_)));
+        matches!(first_step, Some(Step::Group(table) | Step::GroupTags(_, table)) if !table.needs_ordered_rows())
     }
 
     pub(super) fn find_hit_limit(&self, search: &SearchRequest) -> Option<HitLimit> {
@@ -279,12 +278,17 @@ impl<'a> PipelineRun<'a> {
                 } => row[*slot_index] = expression.evaluate_row(row, &mut self.memory)?,
                 Step::Filter(expression)
                     if is_truthy(&expression.evaluate_row(row, &mut self.memory)?) => {}
-                Step::SplitTags(kind) => {
-                    let mut tags = Vec::new();
+                Step::GroupTags(kind, table) => {
+                    let mut result = Ok(());
                     if let Value::Text(text) = &row[0] {
-                        visit_terms(kind, text, |tag| tags.push(Value::copy_text(tag)));
+                        visit_terms(kind, text, |tag| {
+                            if result.is_ok() {
+                                result =
+                                    table.add_rows(&[Value::copy_text(tag)], 1, &mut self.memory);
+                            }
+                        });
                     }
-                    row[0] = self.memory.add_row_value(Value::List(tags.into()))?;
+                    return result;
                 }
                 Step::Limit(page) if page.contains(&(*received_count as usize - 1)) => {}
                 Step::Filter(_) | Step::Limit(_) => return Ok(()),
@@ -310,7 +314,7 @@ impl<'a> PipelineRun<'a> {
                 } => (expression, Some(*slot_index)),
                 Step::Filter(expression) => (expression, None),
                 Step::Group(table) => return finder.add_batch(table, &batch, &mut self.memory),
-                Step::SplitTags(_) | Step::Limit(_) | Step::Sort(_) => break,
+                Step::GroupTags(..) | Step::Limit(_) | Step::Sort(_) => break,
             };
             match (
                 batch.evaluate_expression(expression).map(Cow::into_owned),
@@ -367,7 +371,7 @@ impl<'a> PipelineRun<'a> {
             };
             let rows: Box<dyn Iterator<Item = Vec<Value>>>;
             (removed_count, rows) = match std::mem::replace(step, Step::Limit(0..0)) {
-                Step::Apply { .. } | Step::SplitTags(_) => continue,
+                Step::Apply { .. } => continue,
                 Step::Filter(_) => (0, Box::new(std::iter::empty()) as _),
                 Step::Limit(page) => (
                     count_removed(&page),
@@ -377,7 +381,9 @@ impl<'a> PipelineRun<'a> {
                     count_removed(&sorter.page),
                     Box::new(sorter.into_rows()) as _,
                 ),
-                Step::Group(table) => (0, Box::new(table.into_rows()) as _),
+                Step::Group(table) | Step::GroupTags(_, table) => {
+                    (0, Box::new(table.into_rows()) as _)
+                }
             };
             for mut row in rows {
                 check_cancellation()?;
