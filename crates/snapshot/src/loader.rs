@@ -18,9 +18,7 @@ use crate::{
 use bytes::Bytes;
 use std::sync::{Arc, OnceLock};
 use vecgraft_graph::{Graph, GraphError};
-use vecgraft_memory::{
-    MemoryReservation, get_process_memory_limit, get_tmpfs_bytes, measure_free_memory,
-};
+use vecgraft_memory::{MemoryReservation, get_process_memory_limit, get_spare_memory_bytes};
 use vecgraft_model::{LogIndex, TableId};
 use vecgraft_state::CreateError;
 use vecgraft_state::keyspace::ShardLayout;
@@ -133,8 +131,8 @@ impl Loader {
             ));
         }
         let [required_bytes, ..] = manifest.estimate_memory_bytes(&store_options.vector_storage);
-        // A sync replaces the files.
-        if required_bytes > measure_free_memory().saturating_add(get_tmpfs_bytes()) {
+        // The store that this one replaces may still be in memory.
+        if required_bytes > get_process_memory_limit() - get_spare_memory_bytes() / 2 {
             return Err(describe_exhaustion(required_bytes));
         }
         let graph_damage = OnceLock::new();
