@@ -12,6 +12,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import redis
 from backup_repository import (
     BLOCK_BYTES,
     Repository,
@@ -23,8 +24,9 @@ from backup_repository import (
     wait_for_state,
     write_payload,
 )
+from failing_read import preload_failing_reads
 from faulty_s3 import FaultyS3, S3Request
-from stored_keys import StoredKeys, find_file, overwrite_bytes
+from stored_keys import StoredKeys, find_file, overwrite_bytes, pad_log
 
 from harness import Cluster, wait_until
 from harness.search import execute_commands
@@ -161,6 +163,13 @@ def test_continue_no_backup_whose_restore_would_rebuild_the_graph(
     restored = repository.restore_node(cluster, "second")
     keys.check_node(restored)
     assert restored.get_info()["rebuild_count"] == "0"
+    if rebuilt_role == "replica":
+        # `INIT` waits for a rebuild, for which no other node has a graph.
+        voters = [cluster.create_node(cluster_name="restored") for _ in range(2)]
+        repository.run_command("restore", "first", "--data-dir", voters[0].data_directory)
+        keys.check_node(
+            cluster.start_group(voters)[0], repository.list_backups()["first"]["position"]
+        )
 
 
 def test_compare_the_blocks_of_a_resumed_restore_with_the_disk(
@@ -327,6 +336,48 @@ def test_free_a_dropped_table_during_a_stalled_backup(cluster: Cluster, s3: Faul
         is_released.set()
     wait_for_state(primary, "succeeded")
     assert s3.repository.restore_node(cluster, "first").execute("DBSIZE") == 0
+
+
+def test_let_the_node_purge_the_log_that_a_running_backup_has_read(
+    cluster: Cluster, s3: FaultyS3
+) -> None:
+    """With little disk space, the node would purge it anyway, and the backup would fail."""
+    primary = cluster.start_primary(log_retention="64kb", **s3.repository.flags)
+    write_payload(primary, "old", 20 * BLOCK_BYTES)
+    permits = threading.Semaphore(0)
+    s3.intercept_request = lambda request: (
+        len(request.body) == BLOCK_BYTES and not permits.acquire()
+    )
+    primary.execute("BACKUP.START", "first")
+    try:
+        wait_until(lambda: get_counter(primary, "sent_vector_bytes") > 0, "uploads")
+        initial_paths = list(primary.data_directory.glob("log/*.segment"))
+        for _ in range(2):
+            pad_log(primary, 64 << 10)
+        permits.release(4)
+        wait_until(lambda: get_counter(primary, "sent_vector_bytes") > 10 * BLOCK_BYTES, "uploads")
+        primary.execute("SAVE")
+        wait_until(lambda: not any(path.exists() for path in initial_paths), "the purge", 30)
+        assert primary.get_info("backup")["backup_state"] == "running"
+    finally:
+        permits.release(100)
+    wait_for_state(primary, "succeeded")
+    assert_equal_data(s3.repository.restore_node(cluster, "first"), primary)
+
+
+def test_refuse_init_while_a_backup_cannot_be_read(
+    cluster: Cluster, repository: Repository
+) -> None:
+    primary = cluster.start_primary(**repository.flags)
+    write_payload(primary, "old", 80_000)
+    create_backup(primary, "first")
+    node = cluster.create_node(cluster_name="restored")
+    repository.run_command("restore", "first", "--data-dir", node.data_directory)
+    failure_path = preload_failing_reads(cluster, [node])
+    failure_path.hardlink_to(find_file(node, "checkpoint/*.documents"))
+    node.start().wait_for_detail("cannot load the checkpoint")
+    with pytest.raises(redis.ResponseError, match="incomplete or damaged"):
+        node.execute("INIT")
 
 
 def test_change_no_file_in_a_refused_start_on_an_unfinished_restore(

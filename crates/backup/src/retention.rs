@@ -32,9 +32,9 @@ impl ListedBackup {
         own_summary.cluster_id == summary.cluster_id
             && own_summary.cluster_name == summary.cluster_name
             && match relation {
-                None | Some(HistoryRelation::Prefix) => true,
-                // The original of a forced copy may still run, and write backups.
-                Some(HistoryRelation::Superseded { .. }) => own_summary.time > summary.time,
+                Some(HistoryRelation::Prefix) => true,
+                // The original of a forced history may still run, and write backups at lower positions.
+                None | Some(HistoryRelation::Superseded { .. }) => own_summary.time >= summary.time,
                 Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster) => false,
             }
     }
@@ -248,5 +248,8 @@ mod tests {
         assert_eq!(list_expired_names(&abandoned, 1).await, ["a8", "a4", "a3"]);
         let continued = create_backups([first, ("a8", 9, true), ("a9", 9, true), second]);
         assert_eq!(list_expired_names(&continued, 1).await, ["a8", "a3"]);
+        let mut without_lineages = continued;
+        (without_lineages.iter_mut()).for_each(|backup| backup.lineage = None);
+        assert_eq!(list_expired_names(&without_lineages, 1).await, ["a8", "a3"]);
     }
 }

@@ -15,14 +15,14 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
-use vecgraft_persistence::PersistenceError;
+use vecgraft_persistence::{LOG_ENTRIES_NAME, PersistenceError};
 
 /// Blocks start at multiples of this in a file, so a vector keeps its block on every node.
 const BLOCK_BYTES: usize = 4 << 20;
 /// Sustains 300 MB/s at 100 ms for each request.
 const MAX_UPLOAD_COUNT: usize = 8;
 pub(crate) const MAX_READ_BACK_COUNT: usize = 4;
-pub(crate) const BUFFER_BYTES: usize = (MAX_UPLOAD_COUNT + MAX_READ_BACK_COUNT + 1) * BLOCK_BYTES;
+pub(crate) const BUFFER_BYTES: usize = (MAX_UPLOAD_COUNT + MAX_READ_BACK_COUNT + 2) * BLOCK_BYTES;
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What a thread outside the runtime needs to run the requests of one backup.
@@ -65,47 +65,55 @@ pub(crate) struct Uploader<'a> {
     stored_blocks: HashSet<Block>,
     /// The blocks that this backup has uploaded or read back, or has begun to.
     handled_blocks: HashSet<Block>,
+    /// The log's file is the last.
     files: Vec<File>,
-    buffer: Vec<u8>,
+    /// The incomplete block of the last file before the log's, and that of the log's.
+    buffers: [Vec<u8>; 2],
     uploads: JoinSet<Result<()>>,
     next_upload_time: Instant,
 }
 
 impl<'a> Uploader<'a> {
-    /// Continues the last of `files`, unless another is begun.
+    /// `files` are those of the backup whose log this one continues, or empty.
     pub fn new(
         job: &'a BackupJob<'a>,
         lock: &'a Lock,
         stored_blocks: HashSet<Block>,
-        files: Vec<File>,
+        mut files: Vec<File>,
     ) -> Self {
+        if files.is_empty() {
+            let (name, blocks) = (LOG_ENTRIES_NAME.to_owned(), Vec::new());
+            files.push(File { name, blocks });
+        }
         Self {
             job,
             lock,
             stored_blocks,
             handled_blocks: HashSet::new(),
             files,
-            buffer: Vec::new(),
+            buffers: Default::default(),
             uploads: JoinSet::new(),
             next_upload_time: Instant::now(),
         }
     }
 
-    /// Appends `bytes` to the file `name`. The bytes of a file must arrive without those of another.
+    /// Appends `bytes` to the file `name`. Only the log's bytes may arrive between those of another file.
     pub fn append_bytes(&mut self, name: &str, mut bytes: &[u8]) -> Result<()> {
-        if self.files.last().is_none_or(|file| file.name != name) {
-            self.finish_block()?;
+        let (is_log, log_index) = (name == LOG_ENTRIES_NAME, self.files.len() - 1);
+        if !is_log && (self.files[..log_index].last()).is_none_or(|file| file.name != name) {
+            self.finish_block(false)?;
             let (name, blocks) = (name.to_owned(), Vec::new());
-            self.files.push(File { name, blocks });
+            self.files.insert(log_index, File { name, blocks });
         }
         while !bytes.is_empty() {
-            let free_bytes = BLOCK_BYTES - self.buffer.len();
+            let buffer = &mut self.buffers[usize::from(is_log)];
+            let free_bytes = BLOCK_BYTES - buffer.len();
             let part;
             (part, bytes) = bytes.split_at(bytes.len().min(free_bytes));
-            self.buffer.reserve_exact(free_bytes);
-            self.buffer.extend_from_slice(part);
-            if self.buffer.len() == BLOCK_BYTES {
-                self.finish_block()?;
+            buffer.reserve_exact(free_bytes);
+            buffer.extend_from_slice(part);
+            if buffer.len() == BLOCK_BYTES {
+                self.finish_block(is_log)?;
             }
         }
         Ok(())
@@ -113,21 +121,23 @@ impl<'a> Uploader<'a> {
 
     /// Returns the files once all of their blocks are stored.
     pub fn finish(mut self) -> Result<Vec<File>> {
-        self.finish_block()?;
+        self.finish_block(false)?;
+        self.finish_block(true)?;
         (self.job).run_until_cancelled(wait_for_uploads(&mut self.uploads, 0))?;
         Ok(self.files)
     }
 
-    fn finish_block(&mut self) -> Result<()> {
-        let Some(file) = self.files.last_mut().filter(|_| !self.buffer.is_empty()) else {
+    fn finish_block(&mut self, is_log: bool) -> Result<()> {
+        let bytes = Bytes::from(std::mem::take(&mut self.buffers[usize::from(is_log)]));
+        let file = self.files.iter_mut().nth_back(usize::from(!is_log));
+        let Some(file) = file.filter(|_| !bytes.is_empty()) else {
             return Ok(());
         };
         self.lock.check_validity()?;
-        let (job, block) = (self.job, Block::describe(&self.buffer));
+        let (job, block) = (self.job, Block::describe(&bytes));
         file.blocks.push(block);
         if !self.handled_blocks.insert(block) {
             job.progress.add_block(block.bytes, false);
-            self.buffer.clear();
             return Ok(());
         }
         let is_stored = self.stored_blocks.contains(&block);
@@ -142,7 +152,6 @@ impl<'a> Uploader<'a> {
             }
             wait_for_uploads(&mut self.uploads, MAX_UPLOAD_COUNT - 1).await
         })?;
-        let bytes = Bytes::from(std::mem::take(&mut self.buffer));
         let (repository, progress) = (job.repository.clone(), job.progress.clone());
         let vector_bytes = block.bytes * u64::from(file.name.ends_with(".vectors"));
         let upload = async move {

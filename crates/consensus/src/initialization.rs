@@ -71,7 +71,7 @@ async fn wait_for_backup(context: &Context) -> Result<(), OperatorError> {
             context.host.prepare_promotion()?;
             is_loading = true;
         }
-        if !is_loading {
+        if !is_loading || context.host.get_state().has_load_failed {
             return Err(OperatorError::Refused(format!(
                 "the backup on {address} is incomplete or damaged, as its detail in INFO replication says; copy it again into an empty directory"
             )));

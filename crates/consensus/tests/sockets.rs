@@ -39,6 +39,7 @@ impl Host for InstantHost {
     fn get_state(&self) -> HostState {
         HostState {
             is_loading: false,
+            has_load_failed: false,
             max_position: Default::default(),
             applied_index: self.0.get_bounds().commit_index,
             has_store: true,

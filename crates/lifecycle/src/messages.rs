@@ -109,6 +109,8 @@ pub struct HostState {
     pub has_store: bool,
     /// The data directory is being loaded into a store.
     pub is_loading: bool,
+    /// That load has failed before, and is being repeated.
+    pub has_load_failed: bool,
     /// The highest position that the node holds, or has served in this process.
     pub max_position: Position,
     /// The store has applied the cluster's first record, which identifies its lineage.

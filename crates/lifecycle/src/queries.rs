@@ -70,6 +70,7 @@ impl<Store> Lifecycle<Store> {
                 State::Dropping { .. } => self.needs_reload || self.may_replay_log,
                 state => matches!(state, State::Restoring | State::ReplayingLog),
             },
+            has_load_failed: self.state == State::Restoring && self.damage.is_some(),
             max_position: (self.get_local_history())
                 .map_or(self.served_position, |(_, position)| {
                     position.max(self.served_position)

@@ -113,7 +113,7 @@ fn write_files(
     let checkpoint_directory = directory.join(CHECKPOINT_DIRECTORY);
     fs_err::create_dir_all(&checkpoint_directory)?;
     let lease =
-        (log.acquire_lease(store.get_cursor().log_index)).ok_or(PersistenceError::StoreReplaced)?;
+        (log.acquire_lease(store.get_cursor().log_index)).ok_or(PersistenceError::LogPurged)?;
     let mut pacer = Pacer::new(log, options);
     let manifest = write_snapshot(store, &checkpoint_directory, VectorWrite::Copy, &mut pacer)?;
     CheckpointManifest::publish(&checkpoint_directory)?;
@@ -127,7 +127,7 @@ fn write_files(
     });
     let copy = write_log(&directory.join(LOG_DIRECTORY), batches)?;
     match lease.is_broken() {
-        true => Err(PersistenceError::StoreReplaced),
+        true => Err(PersistenceError::LogPurged),
         false => Ok((end_cursor.position, copy)),
     }
 }
@@ -153,7 +153,7 @@ pub(crate) fn iterate_log(
     std::iter::from_fn(move || {
         (next_index <= last_index).then(|| {
             let entries = log.read(next_index, last_index, LOG_COPY_BYTES)?;
-            next_index = entries.last().ok_or(PersistenceError::StoreReplaced)?.index + 1;
+            next_index = entries.last().ok_or(PersistenceError::LogPurged)?.index + 1;
             Ok(entries)
         })
     })

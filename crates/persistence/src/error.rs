@@ -49,6 +49,10 @@ pub enum PersistenceError {
     #[error("the store was replaced or stopped applying the log during the backup")]
     StoreReplaced,
     #[error(
+        "the log entries that the backup needs were purged, because disk space is low or the backup is too slow for the writes"
+    )]
+    LogPurged,
+    #[error(
         "its log leads from its checkpoint to position {position} instead of {expected_position}, so they are of two histories"
     )]
     WrongPosition {

@@ -47,7 +47,7 @@ pub struct LogEnd {
 impl LogEnd {
     fn read(log: &Log, index: LogIndex) -> Result<Self, PersistenceError> {
         let entry = log.read(index, index, 1)?.pop();
-        let entry = entry.ok_or(PersistenceError::StoreReplaced)?;
+        let entry = entry.ok_or(PersistenceError::LogPurged)?;
         Ok(Self {
             index,
             header_hash: xxh3_64(&entry.header),
@@ -72,7 +72,8 @@ pub fn estimate_log_bytes(log: &Log, first_index: LogIndex) -> Result<u64, Persi
     Ok(byte_count as u64)
 }
 
-/// Appends bytes to the named file. Each file ends before the next one begins.
+/// Appends bytes to the named file. Each file of `checkpoint/` ends before the next one begins, and
+/// `log.entries` grows beside them.
 type AppendBytes<'a> = dyn FnMut(&str, &[u8]) -> io::Result<()> + 'a;
 
 /// The state that an export restores.
@@ -98,7 +99,7 @@ impl<'a> BackupExport<'a> {
         Ok(Self {
             store,
             log,
-            lease: lease.ok_or(PersistenceError::StoreReplaced)?,
+            lease: lease.ok_or(PersistenceError::LogPurged)?,
             earlier_end: None,
         })
     }
@@ -125,48 +126,39 @@ impl<'a> BackupExport<'a> {
         measure_lag: &dyn Fn() -> Duration,
         append_bytes: &mut AppendBytes,
     ) -> Result<BackupEnd, PersistenceError> {
-        let mut pacer = Pacer::new(self.log, options);
-        let mut append_paced = |name: &str, bytes: &[u8]| {
-            if self.lease.is_broken() {
-                return Err(io::Error::other(PersistenceError::StoreReplaced));
-            }
-            // An empty file exists too.
-            append_bytes(name, &[])?;
-            bytes.chunks(FULL_WRITE_BYTES).try_for_each(|part| {
-                append_bytes(name, part)?;
-                pacer.pace_write(part.len())
-            })
+        let mut writer = ExportWriter {
+            export: &self,
+            pacer: Pacer::new(self.log, options),
+            append_bytes,
+            next_index: 0,
+            log_bytes: 0,
         };
-        let (first_index, redo_until) = match self.earlier_end {
-            Some(end) => (end.index + 1, end.index),
+        let redo_until = match self.earlier_end {
+            Some(end) => {
+                writer.next_index = end.index + 1;
+                end.index
+            }
             None => {
-                let info = export_checkpoint(self.store, &mut append_paced)?.get_info();
-                (info.cursor.log_index.max(1), info.redo_until)
+                let manifest = CheckpointManifest::begin(self.store, false);
+                writer.next_index = manifest.snapshot.get_cursor().log_index.max(1);
+                export_checkpoint(self.store, manifest, &mut |name, bytes| {
+                    writer.append_paced(name, bytes)?;
+                    // The log must not take more than half of the upload, or the checkpoint might never end.
+                    let max_log_bytes = writer.pacer.get_written_bytes() - writer.log_bytes;
+                    let last_index = self.store.get_cursor().log_index;
+                    (writer.append_log(last_index, max_log_bytes)).map_err(io::Error::other)
+                })?
+                .redo_until
             }
         };
         // The store advances meanwhile, so the time is taken first.
         let time = SystemTime::now() - measure_lag();
         let (end_cursor, lineage) = find_backup_end(self.store, redo_until)
             .map(|snapshot| (snapshot.get_cursor(), snapshot.get_lineage().clone()))?;
-        for entries in iterate_log(self.log, first_index..=end_cursor.log_index) {
-            let mut bytes = Vec::new();
-            for entry in entries? {
-                bytes.extend(entry.index.to_le_bytes());
-                bytes.extend((entry.header.len() as u32).to_le_bytes());
-                bytes.extend((entry.record.len() as u32).to_le_bytes());
-                bytes.extend_from_slice(&entry.header);
-                if entry.record.len() < LOG_COPY_BYTES {
-                    bytes.extend_from_slice(&entry.record);
-                } else {
-                    append_paced(LOG_ENTRIES_NAME, &std::mem::take(&mut bytes))?;
-                    append_paced(LOG_ENTRIES_NAME, &entry.record)?;
-                }
-            }
-            append_paced(LOG_ENTRIES_NAME, &bytes)?;
-        }
+        writer.append_log(end_cursor.log_index, u64::MAX)?;
         let log_end = LogEnd::read(self.log, end_cursor.log_index)?;
         match self.lease.is_broken() {
-            true => Err(PersistenceError::StoreReplaced),
+            true => Err(PersistenceError::LogPurged),
             false => Ok(BackupEnd {
                 position: end_cursor.position,
                 lineage,
@@ -177,12 +169,63 @@ impl<'a> BackupExport<'a> {
     }
 }
 
+struct ExportWriter<'a, 'b> {
+    export: &'a BackupExport<'a>,
+    pacer: Pacer<'a>,
+    append_bytes: &'a mut AppendBytes<'b>,
+    /// The first entry that `log.entries` lacks.
+    next_index: LogIndex,
+    log_bytes: u64,
+}
+
+impl ExportWriter<'_, '_> {
+    fn append_paced(&mut self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        if self.export.lease.is_broken() {
+            return Err(io::Error::other(PersistenceError::LogPurged));
+        }
+        self.log_bytes += bytes.len() as u64 * u64::from(name == LOG_ENTRIES_NAME);
+        // An empty file exists too.
+        (self.append_bytes)(name, &[])?;
+        bytes.chunks(FULL_WRITE_BYTES).try_for_each(|part| {
+            (self.append_bytes)(name, part)?;
+            self.pacer.pace_write(part.len())
+        })
+    }
+
+    /// Appends entries through `last_index` until `log_bytes` reaches `max_bytes`, and lets the log purge them.
+    fn append_log(&mut self, last_index: LogIndex, max_bytes: u64) -> Result<(), PersistenceError> {
+        let mut batches = iterate_log(self.export.log, self.next_index..=last_index);
+        while self.log_bytes < max_bytes
+            && let Some(entries) = batches.next()
+        {
+            let mut bytes = Vec::new();
+            for entry in entries? {
+                bytes.extend(entry.index.to_le_bytes());
+                bytes.extend((entry.header.len() as u32).to_le_bytes());
+                bytes.extend((entry.record.len() as u32).to_le_bytes());
+                bytes.extend_from_slice(&entry.header);
+                self.next_index = entry.index + 1;
+                // The last entry is read again for `LogEnd`.
+                self.export.lease.advance(entry.index);
+                if entry.record.len() < LOG_COPY_BYTES {
+                    bytes.extend_from_slice(&entry.record);
+                } else {
+                    self.append_paced(LOG_ENTRIES_NAME, &std::mem::take(&mut bytes))?;
+                    self.append_paced(LOG_ENTRIES_NAME, &entry.record)?;
+                }
+            }
+            self.append_paced(LOG_ENTRIES_NAME, &bytes)?;
+        }
+        Ok(())
+    }
+}
+
 fn export_checkpoint(
     store: &Store,
+    mut manifest: CheckpointManifest,
     append_bytes: &mut AppendBytes,
 ) -> Result<CheckpointManifest, PersistenceError> {
     let locate_file = |name: &str| format!("{CHECKPOINT_DIRECTORY}/{name}");
-    let mut manifest = CheckpointManifest::begin(store, false);
     let snapshot = &manifest.snapshot;
     for section in Section::iterate_sections(snapshot) {
         let name = locate_file(&section.get_file_name(manifest.id));
