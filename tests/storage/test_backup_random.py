@@ -23,7 +23,7 @@ from harness import Cluster, Node, get_binary_path, wait_until
 from harness.search import execute_commands
 
 SEEDS = range(*map(int, os.environ.get("VECGRAFT_BACKUP_SEEDS", "0:2").split(":")))
-ROUND_COUNT = 12
+ROUND_COUNT = 9
 KEY_COUNT = 100
 FAILURE_PERCENT = 3
 # A forced history skips more positions than this, and background work takes fewer.
@@ -44,7 +44,21 @@ class Scenario:
         self, cluster: Cluster, repository: Repository, environment: dict, seed: int
     ) -> None:
         self.cluster, self.repository, self.environment = cluster, repository, environment
-        self.random, self.has_voters = random.Random(seed), seed % 2 == 0
+        self.random, self.has_voters = random.Random(f"{seed} {bool(environment)}"), seed % 2 == 0
+        # Each run has all of these, in another order.
+        change_primary = self.restart_primary if self.has_voters else self.force_lagging_node
+        self.faults = [
+            None,
+            None,
+            "kill",
+            "kill",
+            self.restart_node,
+            change_primary,
+            change_primary,
+        ]
+        self.damage_kinds = ["change"] * 3 + [self.random.choice(["truncate", "delete"])]
+        for values in (self.faults, self.damage_kinds):
+            self.random.shuffle(values)
         self.nodes = [cluster.create_node(cluster_name="shop", **repository.flags) for _ in "abc"]
         for index, node in enumerate(self.nodes):
             node.environment = environment | {"FAILURE_SEED": str(index)}
@@ -135,11 +149,13 @@ class Scenario:
             for name in names
         }
 
-    def damage_block(self) -> None:
-        names = sorted(self.list_intact_names(), key=self.positions.get)
-        path = self.random.choice(self.repository.locate_blocks(self.random.choice(names[-2:]))[:2])
+    def damage_block(self, is_shared: bool) -> None:
+        """Damages the latest backup's unchanging vectors, or a block that the others can lack."""
+        name = max(self.list_intact_names(), key=self.positions.get)
+        paths = self.repository.locate_blocks(name)
+        path = paths[0] if is_shared else self.random.choice(paths[1:])
         content = path.read_bytes() if path.exists() else b""
-        match self.random.choice(["change", "change", "change", "truncate", "delete"]):
+        match self.damage_kinds.pop():
             case "change":
                 path.write_bytes(content[::-1])
             case "truncate":
@@ -172,33 +188,36 @@ class Scenario:
         is_expected = state in [self.states[count - 1][1], *successors]
         assert is_expected, f"{name} differs from the model at {self.positions[name]}"
 
-    def run_round(self, is_faulty: bool) -> None:
-        choose = self.random.choice
-        self.write_keys(choose([1, 3, 60]))
+    def run_round(self, index: int) -> None:
+        choose, is_faulty = self.random.choice, 0 < index < ROUND_COUNT - 1
+        # A backup can continue the last one unless 60 writes precede it. Each cycle of four rounds
+        # has damage that new backups meet, and damage that only `prune` meets.
+        step = index % 4
+        self.write_keys(60 if step == 2 else choose([1, 3]))
         self.wait_for_nodes()
-        if is_faulty and self.list_intact_names() and choose([True, False]):
-            self.damage_block()
+        if is_faulty and step in (1, 3) and self.list_intact_names():
+            self.damage_block(is_shared=step == 1)
         before = self.list_intact_names()
-        keep_count, restored_directory = choose([1, 2, 3]), self.cluster.directory / "restored"
+        keep_count = choose([1, 2] if step == 3 else [2, 3])
+        restored_directory = self.cluster.directory / "restored"
         verified_name, restored_name = (choose([*before] or ["absent"]) for _ in range(2))
         commands = [("prune", "--keep", keep_count), ("prune", "--keep", keep_count + 1)]
         commands += [("verify", verified_name, "--delete-damaged")]
         commands += [("restore", restored_name, "--data-dir", restored_directory)]
-        for node in self.random.sample(self.nodes, choose([0, 1, 2]) if is_faulty else 1):
+        for node in self.random.sample(self.nodes, 0 if step == 3 else choose([1, 2])):
             commands += [("create", self.create_name(), "--address", node.address)]
         self.random.shuffle(commands)
-        change_primary = self.restart_primary if self.has_voters else self.force_lagging_node
-        fault = choose([None, "kill", "kill", self.restart_node, change_primary])
-        print(f"before: {before}; commands: {commands}; fault: {is_faulty and fault}", flush=True)
+        fault = self.faults.pop() if is_faulty else None
+        print(f"before: {before}; commands: {commands}; fault: {fault}", flush=True)
 
         with ExitStack() as stack:
             processes = {}
             for command in commands:
                 processes[command] = self.spawn_command(stack, *command)
                 time.sleep(self.random.uniform(0, 0.03))
-            if is_faulty and fault == "kill":
+            if fault == "kill":
                 choose(list(processes.values())).kill()
-            elif is_faulty and fault:
+            elif fault:
                 fault()
             self.write_keys(2)
             for command, process in processes.items():
@@ -226,7 +245,7 @@ class Scenario:
                 self.check_directory(restored_directory, name)
             elif subcommand == "restore" and after.get(name):
                 self.restore_backup(name, restored_directory)
-            if subcommand in ("create", "prune") and not (is_faulty and fault):
+            if subcommand in ("create", "prune") and not fault:
                 assert status == 0, subcommand
         shutil.rmtree(restored_directory, ignore_errors=True)
         listed = self.repository.list_backups()
@@ -265,5 +284,5 @@ def test_restore_each_backup_to_the_model_and_keep_the_last_intact_one(
             environment = build_failing_mount(repository, FAILURE_PERCENT)
         scenario = Scenario(cluster, repository, environment, seed)
         for index in range(ROUND_COUNT):
-            scenario.run_round(is_faulty=0 < index < ROUND_COUNT - 1)
+            scenario.run_round(index)
         assert any(scenario.list_intact_names().values())
