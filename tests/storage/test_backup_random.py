@@ -92,8 +92,8 @@ class Scenario:
                     break
                 except redis.RedisError as error:
                     errors.append(error)
-                    assert len(errors) < 100, error
-                    time.sleep(0.1)
+                assert len(errors) < 100, errors[-1]
+                time.sleep(0.1)
             self.states.append((position, self.states[-1][1] | {key: value}, bool(errors)))
 
     def wait_for_nodes(self) -> None:
@@ -223,10 +223,16 @@ class Scenario:
             for command, process in processes.items():
                 if command[0] != "create":
                     process.wait(60)
-            self.remove_locks("collection")
-            statuses = {command: process.wait(60) for command, process in processes.items()}
-        for node in self.nodes:
-            wait_until(lambda n=node: n.get_info("backup")["backup_state"] != "running", "the end")
+
+            def have_backups_ended() -> bool:
+                # The last request of a killed command can still be on its way.
+                self.remove_locks("collection")
+                return all(process.poll() is not None for process in processes.values()) and all(
+                    node.get_info("backup")["backup_state"] != "running" for node in self.nodes
+                )
+
+            wait_until(have_backups_ended, "the end of the backups", 60)
+            statuses = {command: process.returncode for command, process in processes.items()}
         self.remove_locks("backup")
 
         after = self.list_intact_names()
