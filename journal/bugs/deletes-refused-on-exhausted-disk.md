@@ -1,13 +1,13 @@
 # Deletes get `OOM` once another program has taken the disk reserve
 
-Found during [the design of the reserve](../log-segments.md#deletes-on-a-full-disk). Open.
+Found during [the design of the reserve](../log-segments.md#deletes-on-a-full-disk). Partly fixed.
 
 **How it shows.** If another program leaves under 32 MiB of the primary's file system, `DEL` and `FLUSHALL` get `OOM` too. Reads go on, and writes
 resume when that program frees space.
 
 **Cause.** A delete is an entry in the log, and frees space only with the next checkpoint. The last 32 MiB are kept for the entries that a restart appends.
 
-**Rejected, untried.** A lower threshold only moves the limit, and a failed append then ends the leadership. A ballast file frees its space for
-the other program as well.
+**Partial fix.** Deletes are accepted down to 12.8 MiB, which holds a step of background work and the 4 MiB that a restart allocates. That only moves the limit, and a delete of more than the free space fails the log.
+A ballast file was rejected, because it frees its space for the other program as well.
 
-**Test.** `test_delete_after_another_program_has_taken_the_reserve` in `tests/storage/test_full_disk.py`, expected to fail.
+**Test.** `test_delete_after_another_program_has_taken_the_reserve` in `tests/storage/test_full_disk.py`, whose case with 4 MiB is expected to fail.

@@ -13,9 +13,10 @@ leaves out the `shmem` of the limiting cgroup, or of the machine. Other users of
 three starts. Only the log and `BACKUP` asked for the free space. A checkpoint, a sync and the vector files relied on `ENOSPC`, which a tmpfs that is
 larger than the cgroup never returns. `BlockFile`, which writes them all, now returns that error itself before a file on a tmpfs outgrows the memory.
 
-**What remains.** Six replicas in 1 GiB got about 500 MB of text or vectors, by a sync or by following, in both storage modes. All survived that and a rewrite of all keys. Five also survived a restart,
+**Restarts.** Six replicas in 1 GiB got about 500 MB of text or vectors, by a sync or by following, in both storage modes. All survived that and a rewrite of all keys. Five also survived a restart,
 and recovered after `FLUSHALL`. The sixth had filled its memory with the log of 4 MiB documents, and was killed in its redo, in both of two runs.
-`test_restart_a_replica_whose_log_has_filled_a_tmpfs` is expected to fail.
+The stream had filled the memory that the redo had yet to take. Such a redo now stops before it is killed, and the node syncs once the data fit (`test_restart_a_replica_whose_log_has_filled_a_tmpfs`).
+A voter that reaches no primary still goes on, because the estimate is high and it may have the only copy.
 
 **Cost.** Such a node reads `memory.stat` or `/proc/meminfo` for each measurement of its free space, and each write that grows a file. Other nodes do not.
 

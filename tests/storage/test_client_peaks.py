@@ -113,14 +113,19 @@ def test_survive_a_checkpoint_of_a_replica_on_a_tmpfs(cgroup: Path, cluster: Clu
         assert replica.execute("DBSIZE") == 132
 
 
-@pytest.mark.xfail(reason="a redo needs more memory than the files have left", strict=False)
 def test_restart_a_replica_whose_log_has_filled_a_tmpfs(cgroup: Path, cluster: Cluster) -> None:
+    """The data and their files do not fit together, so it serves again after a delete."""
     primary = cluster.start_primary(max_memory="2gb")
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as stack:
         replica = join_cgroup(cluster.create_node(data_dir=directory), cgroup)
         stack.callback(replica.kill)
-        replica.start(replica_of=primary.address).wait_until_serving()
-        for number in range(132):
-            primary.execute("HSET", number, "f", bytes(4 * MIB))
-        wait_until(lambda: "on a tmpfs" in replica.get_info("all").get("detail", ""), "a full log")
-        replica.restart().wait_until_serving(timeout_s=15)
+        replica.start(replica_of=primary.address).wait_until_serving().execute("SAVE")
+        replica.kill()
+        for number in range(160):
+            primary.execute("HSET", number, "f", b"x" * (4 * MIB))
+        for _ in range(2):
+            replica.start()
+            wait_until(lambda: "bytes" in replica.get_info("all").get("detail", ""), "the sizes")
+            replica.kill()
+        primary.execute("DEL", *range(10, 160))
+        assert replica.start().wait_until_serving(primary.get_position()).execute("DBSIZE") == 10

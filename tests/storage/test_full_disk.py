@@ -152,8 +152,12 @@ def test_write_again_after_scattered_deletes_of_payload(
     small_disk: Path, cluster: Cluster, vector_storage: str
 ) -> None:
     primary = cluster.start_primary(data_dir=small_disk / "data", vector_storage=vector_storage)
-    keys = fill_with_vectors(primary, "old")
-    fill_disk(small_disk, free_bytes=100 << 20)
+    keys = write_across_checkpoints(primary, "old", 40_000)
+    # The node gives up its log as the disk fills.
+    for _ in range(4):
+        fill_disk(small_disk, free_bytes=56 << 20)
+        primary.execute("SAVE")
+        primary.execute("SAVE")
     delete_keys(primary, [key for index, key in enumerate(keys) if index % 5])
     write_across_checkpoints(primary, "new", 1000)
 
@@ -387,15 +391,48 @@ def test_keep_abandoned_writes_on_a_full_disk_until_space_returns(
     assert restored.execute("DBSIZE") > 0
 
 
-@pytest.mark.xfail(
-    reason="the last 32 MiB are kept for the entries of a restart",
+KEPT_FOR_RESTART = pytest.mark.xfail(
+    reason="the last 13 MiB are kept for the entries of a restart",
     strict=True,
     raises=redis.OutOfMemoryError,
 )
+
+
+@pytest.mark.parametrize("free_mib", [16, pytest.param(4, marks=KEPT_FOR_RESTART)])
 def test_delete_after_another_program_has_taken_the_reserve(
-    small_disk: Path, cluster: Cluster
+    small_disk: Path, cluster: Cluster, free_mib: int
 ) -> None:
     primary = cluster.start_primary(data_dir=small_disk / "data")
     primary.execute("HSET", "key", "field", "value")
-    fill_disk(small_disk, 16 << 20)
+    fill_disk(small_disk, free_mib << 20)
     assert primary.execute("DEL", "key") == 1
+
+
+@pytest.mark.parametrize("is_voter", [False, True])
+def test_catch_up_on_more_log_than_the_disk_can_hold_beside_a_checkpoint(
+    small_disk: Path, cluster: Cluster, is_voter: bool
+) -> None:
+    node = cluster.create_node(data_dir=small_disk / "data", log_retention="1mb")
+    others = [cluster.create_node(log_retention="1gb") for _ in range(1 + is_voter)]
+    if is_voter:
+        if cluster.start_group([node, *others])[0] is node:
+            node.execute("FAILOVER")
+        primary = cluster.wait_for_primary(others)
+    else:
+        primary = others[0].start().wait_until_serving()
+        node.start(replica_of=primary.address)
+    # Indexed values are in the sections, which each checkpoint writes anew.
+    primary.execute("FT.CREATE", "index", "SCHEMA", "value", "TAG")
+
+    def write_values(count: int) -> None:
+        for number in range(count):
+            primary.execute("HSET", number % 40, "value", os.urandom(1 << 19).hex())
+
+    write_values(40)
+    node.wait_until_serving(primary.get_position()).execute("SAVE")
+    node.kill()
+    write_values(200)
+    fill_disk(small_disk, free_bytes=160 << 20)
+    node.start().wait_until_serving(primary.get_position()).execute("SAVE")
+    assert node.read_log().count("fetching a snapshot") == (not is_voter)
+    wait_for_convergence([node, *others])

@@ -9,6 +9,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 use vecgraft_consensus::Role;
 use vecgraft_disk::list_file_names;
+use vecgraft_lifecycle::State;
 use vecgraft_persistence::{ABANDONED_DIRECTORY, WriteOptions};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -17,10 +18,14 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(8);
 
 pub(crate) fn run_checkpointer(context: Arc<Context>) {
+    let mut has_failed = false;
     while !context.shutdown.is_cancelled() {
         sleep(CHECK_INTERVAL);
         let lifecycle = context.local.get_lifecycle();
         report_full_log(&context, &lifecycle);
+        if lifecycle.state != State::Restoring {
+            protect_checkpoint_space(&context, lifecycle.is_recoverable && !has_failed);
+        }
         if lifecycle.is_recoverable || !lifecycle.is_verified() {
             context.local.diagnostics.lock().checkpoint_problem = None;
         }
@@ -41,7 +46,10 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
                 || context.local.get_lifecycle().promotion_index.is_some()
         };
         let is_paced = || is_recoverable || !is_awaited();
-        match write_checkpoint(&context, &is_paced, false) {
+        let result = write_checkpoint(&context, &is_paced, false);
+        has_failed = !matches!(result, Ok(()) | Err(NodeError::StateReplaced));
+        protect_checkpoint_space(&context, result.is_ok());
+        match result {
             Ok(()) | Err(NodeError::StateReplaced) => {}
             Err(error) => {
                 tracing::error!(%error, "cannot write a checkpoint; the log is kept");
@@ -51,6 +59,24 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
             }
         }
     }
+}
+
+/// A node that catches up gets entries that no primary has fitted to its disk. If it `can_checkpoint`,
+/// its log then waits for a checkpoint, without which it could never be purged.
+pub(crate) fn protect_checkpoint_space(context: &Context, can_checkpoint: bool) {
+    let (checkpoints, log) = (context.checkpoints.lock(), &context.log);
+    let may_wait = can_checkpoint
+        && !context.is_leader()
+        && !context.is_only_voter()
+        && !log.is_commit_index_lost();
+    let latest = (checkpoints.as_ref().filter(|_| may_wait)).map(|own| own.get_latest());
+    let index = latest.map(|latest| latest.map_or(0, |info| info.cursor.log_index));
+    // Until the store is verified, only the files tell the size of its checkpoint.
+    if let Some(index) = index.filter(|_| !context.local.get_lifecycle().is_verified()) {
+        let section_bytes = latest.flatten().map_or(0, |info| info.section_bytes);
+        log.set_reserved_bytes(section_bytes + log.estimate_bytes_from(index + 1));
+    }
+    log.set_checkpoint_index(index);
 }
 
 /// A shutdown that begins meanwhile gets one more attempt at once.

@@ -20,6 +20,11 @@ pub struct Log {
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
+fn describe_reserved_space() -> LogError {
+    let reason = "the rest of the disk is reserved for the next checkpoint";
+    std::io::Error::new(std::io::ErrorKind::StorageFull, reason).into()
+}
+
 impl Log {
     /// Opens or creates the log in `directory`, and removes a torn tail.
     pub fn open(directory: impl AsRef<Path>, options: LogOptions) -> Result<Arc<Self>, LogError> {
@@ -73,13 +78,19 @@ impl Log {
     /// Returns the error because of which the log refuses changes. Reads still work. After an I/O
     /// error, the log resumes by itself once the disk works again.
     pub fn get_failure(&self) -> Option<LogError> {
-        self.shared.check_failure().err()
+        let is_waiting = self.shared.reservation.lock().is_waiting;
+        (self.shared.check_failure().err()).or_else(|| is_waiting.then(describe_reserved_space))
     }
 
     /// Adds entries that continue the log. They are readable at once and fsynced in the background.
     /// It blocks only while the disk is more than `max_unsynced_bytes` behind.
     pub fn append(&self, entries: Vec<LogEntry>) -> Result<(), LogError> {
         let shared = &self.shared;
+        let is_waiting = shared.reservation.lock().is_waiting;
+        if is_waiting || shared.awaits_checkpoint() {
+            shared.reservation.lock().is_waiting = true;
+            return Err(describe_reserved_space());
+        }
         let mut state = shared.state.lock();
         while shared.check_failure().is_ok()
             && state.unsynced_bytes > shared.options.max_unsynced_bytes
@@ -317,7 +328,20 @@ impl Log {
         self.shared.measure_space().record_bytes
     }
 
-    /// Returns true if the file system has too little space left even for deletes.
+    pub fn has_space_for_deletes(&self) -> bool {
+        self.shared.has_space_for_deletes()
+    }
+
+    /// With the last entry of the latest checkpoint, the log refuses entries as on a full disk rather than
+    /// take the space of the next one. It still syncs the earlier ones, and resumes at a later call.
+    pub fn set_checkpoint_index(&self, index: Option<LogIndex>) {
+        self.shared.reservation.lock().checkpoint_index = index;
+        if !self.shared.awaits_checkpoint() {
+            self.shared.reservation.lock().is_waiting = false;
+        }
+    }
+
+    /// Returns true if the file system has too little space left to repair a failed log.
     pub fn is_space_exhausted(&self) -> bool {
         self.shared.is_space_exhausted()
     }

@@ -4,15 +4,19 @@
 //! |---|---|
 //! | Below 2 × `min_free_bytes` | Nothing is retained for other nodes, and segments are small |
 //! | Below `min_free_bytes`, or as little as half of it if slots are reusable | Only deletes |
-//! | Any, with less than a quarter of `min_free_bytes` free in all | No write |
+//! | Below an eighth of it, on a node that follows | The log waits for a checkpoint |
+//! | Any, with less than a tenth of `min_free_bytes` free in all | No write |
 
 use crate::state::Shared;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_disk::get_free_bytes;
+use vecgraft_model::LogIndex;
 
 /// The size of a segment while space is low. The last segment cannot be purged, so this bounds the
 /// log that a checkpoint leaves behind.
 pub const SMALL_SEGMENT_BYTES: u64 = 4 << 20;
+/// The log waits only for a checkpoint that lets it purge this much.
+const MIN_PURGED_BYTES: u64 = 4 * SMALL_SEGMENT_BYTES;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct SpaceReservation {
@@ -22,6 +26,10 @@ pub(crate) struct SpaceReservation {
     pub reusable_bytes: u64,
     /// The free space beyond the reservation at `appended_bytes`, if it must not seem to grow.
     pub max_spare_bytes: Option<u64>,
+    /// The last entry in the latest checkpoint, if the log may wait for the next one.
+    pub checkpoint_index: Option<LogIndex>,
+    /// Set while appends are refused for that reason.
+    pub is_waiting: bool,
 }
 
 pub(crate) struct Space {
@@ -65,7 +73,27 @@ impl Shared {
         self.measure_space().is_low
     }
 
-    /// The last quarter of `min_free_bytes` is kept for the entries that a restart appends.
+    /// Returns whether further entries would take the space of the next checkpoint.
+    pub fn awaits_checkpoint(&self) -> bool {
+        let reservation = *self.reservation.lock();
+        let unsynced_bytes = self.state.lock().unsynced_bytes as u64;
+        let count_committed_bytes = |index: LogIndex| {
+            let state = self.state.lock();
+            (state.estimate_bytes_from(index + 1))
+                .saturating_sub(state.estimate_bytes_from(state.bounds.commit_index + 1))
+        };
+        (reservation.checkpoint_index)
+            .is_some_and(|own| count_committed_bytes(own) >= MIN_PURGED_BYTES)
+            && self.measure_space().record_bytes <= unsynced_bytes
+            && !self.is_space_exhausted()
+    }
+
+    /// The rest is kept for the entries that a restart appends.
+    pub fn has_space_for_deletes(&self) -> bool {
+        get_free_bytes(&self.directory) >= self.options.min_free_bytes / 10
+    }
+
+    /// Returns whether a failed log would soon fail again.
     pub fn is_space_exhausted(&self) -> bool {
         get_free_bytes(&self.directory) < self.options.min_free_bytes / 4
     }

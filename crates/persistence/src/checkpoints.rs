@@ -249,7 +249,8 @@ impl Checkpoints {
 
     /// Makes [`Log::has_space`] leave enough space for the next checkpoint of `store`.
     pub fn reserve_space(&self, store: &Store, log: &Log) {
-        log.set_reserved_bytes(CheckpointCost::estimate(store).get_added_bytes());
+        let unapplied_bytes = log.estimate_bytes_from(store.get_cursor().log_index + 1);
+        log.set_reserved_bytes(CheckpointCost::estimate(store).get_added_bytes() + unapplied_bytes);
         log.set_reusable_bytes(store.get_reusable_file_bytes());
     }
 }

@@ -15,7 +15,7 @@ use vecgraft_consensus::Role;
 use vecgraft_log::LogEntry;
 use vecgraft_model::{NodeAddress, NodeRole, NodeStatus, ServingState};
 use vecgraft_store::{
-    LoaderOptions, MAX_OVERSHOOT_BYTES, NodeLimits, Store, get_spare_memory_bytes,
+    LoaderOptions, MAX_OVERSHOOT_BYTES, NodeLimits, Store, get_spare_memory_bytes, get_tmpfs_bytes,
     measure_free_memory,
 };
 
@@ -147,20 +147,28 @@ impl Applier {
     }
 
     /// Fails if redoing `entries` would get the process killed, whatever the node's role. The store
-    /// then has more than any node admits under the present limit.
+    /// then has more than any node admits under the present limit, or shares the memory with its log.
     pub(super) fn check_redo_memory(&self, store: &Store, entries: &[LogEntry]) -> Outcome<()> {
-        let used_bytes = store.get_used_bytes();
-        let is_excessive = used_bytes
-            > self
-                .get_max_memory_bytes()
-                .saturating_add(MAX_OVERSHOOT_BYTES);
-        match is_excessive && find_excess_growth(store, entries).is_some() {
-            true => Err(report_memory_excess(
-                store,
-                &self.describe_sizes(used_bytes),
-            )),
-            false => Ok(()),
-        }
+        let (context, used_bytes) = (&self.context, store.get_used_bytes());
+        let can_sync = context.get_role() == Role::ReadReplica
+            || (!context.is_leader() && context.topology.get_primary().is_some());
+        let sizes = match get_tmpfs_bytes() {
+            _ if used_bytes
+                > self
+                    .get_max_memory_bytes()
+                    .saturating_add(MAX_OVERSHOOT_BYTES) =>
+            {
+                self.describe_sizes(used_bytes)
+            }
+            file_bytes @ 1.. if can_sync => {
+                format!(
+                    "the data use {used_bytes} bytes of memory, and files on a tmpfs {file_bytes}"
+                )
+            }
+            _ => return Ok(()),
+        };
+        find_excess_growth(store, entries)
+            .map_or(Ok(()), |_| Err(report_memory_excess(store, &sizes)))
     }
 
     fn describe_sizes(&self, used_bytes: u64) -> String {

@@ -3,6 +3,7 @@
 //! Invariant: a store is loaded only if the log continues it without a gap.
 
 use super::{Applier, IDLE_INTERVAL, Outcome, report_data_damage};
+use crate::checkpointer::protect_checkpoint_space;
 use crate::local_state::Event;
 use std::time::{Duration, Instant};
 use vecgraft_log::LogBounds;
@@ -54,6 +55,8 @@ impl Applier {
     pub(super) fn restore_checkpoint(&mut self) -> Outcome {
         self.wait_for_dropped_store();
         let context = self.context.clone();
+        // The stream fills the log during the load.
+        protect_checkpoint_space(&context, true);
         let set_progress = |progress| context.local.diagnostics.lock().restore_progress = progress;
         let start_time = Instant::now();
         let restored = context.checkpoints.lock().as_ref().map(|checkpoints| {

@@ -271,7 +271,7 @@ impl<'a> Pipeline<'a> {
         let quorum_error = (context.get_consensus().check_write_quorum().err())
             .filter(|error| *error != ProposeError::NoQuorum || !context.is_only_voter());
         let resources = Resources {
-            is_disk_full: context.log.is_space_exhausted()
+            is_disk_full: !context.log.has_space_for_deletes()
                 || failure.as_ref().is_some_and(|f| f.is_buffer_full),
             is_disk_low: !context.log.has_space(),
             quorum_error: quorum_error.map(|error| describe_error(context, error)),
