@@ -1,11 +1,13 @@
 """A replica that rebuilds its graph while writes continue."""
 
 import itertools
+import os
 
 import numpy as np
 
-from harness import Cluster, Node, wait_until
+from harness import Cluster, Node, wait_for_convergence, wait_until
 from harness.background import repeat_in_background
+from harness.catalog import Catalog
 from harness.recall import EmbeddingModel, Matrix
 from harness.search import build_knn_command, execute_commands, parse_answer
 
@@ -54,3 +56,22 @@ def test_follow_the_log_during_a_rebuild_and_find_every_vector(cluster: Cluster,
     replies = execute_commands(replica, (build_knn_command(1, vectors[key]) for key in keys))
     actual_keys = [parse_answer(reply).keys[0] for reply in replies]
     assert np.mean(np.array(actual_keys) == [f"d:{key}" for key in keys]) >= 0.999
+
+
+def test_abandon_a_rebuild_once_a_donor_is_reachable(cluster: Cluster):
+    primary, proxy = cluster.start_proxied_primary()
+    Catalog(primary, KEY_COUNT, 256)
+    replica = cluster.start_replica(proxy).wait_until_serving().wait_for_all_vectors()
+    replica.kill()
+    [links_path] = (replica.data_directory / "checkpoint").glob("*.links")
+    links_path.unlink()
+    # The polls pass, and the links do not.
+    proxy.pause_byte_count = proxy.forwarded_byte_count + 50_000
+    # On one core the rebuild takes many seconds.
+    replica.command_prefix = ["taskset", "-c", str(max(os.sched_getaffinity(0)))]
+    replica.start()
+    wait_until(lambda: "rebuilding it from the vectors" in replica.read_log(), "a rebuild", 120)
+    proxy.resume()
+    replica.wait_until_serving(timeout_s=120)
+    assert "fetched the shared graph" in replica.read_log()
+    wait_for_convergence([primary, replica])

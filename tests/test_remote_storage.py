@@ -133,6 +133,21 @@ def test_sync_again_when_a_rebuilt_primary_replaces_the_graph(
     assert_equal_answers(catalog, primary, replica.wait_until_serving())
 
 
+def test_rebuild_from_vectors_on_disk_if_each_synced_graph_is_unusable(
+    cluster: Cluster, primary: Node
+) -> None:
+    catalog = load_catalog(primary)
+    replica = cluster.start_replica(primary, vector_storage="remote", failpoints="renumber")
+    info = replica.wait_until_serving().get_info()
+    assert (info["last_sync_mode"], count_syncs(replica)) == ("rebuild", 3)
+    assert len(set(catalog.search_nearest(replica)) & set(catalog.search_nearest(primary))) >= 9
+    with catalog.write_in_background(500):
+        position = primary.get_position()
+        replica.wait_until_serving(position + 20)
+    replica.wait_until_serving(primary.get_position())
+    catalog.assert_equal_vectors(replica)
+
+
 def test_name_the_modes_that_fit(cluster: Cluster, primary: Node) -> None:
     catalog = Catalog(primary, 30_000, 512)
     wait_for_background_work(primary)

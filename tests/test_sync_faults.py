@@ -1,5 +1,6 @@
 """Syncs that are slow, stalled or lose their donor, while writes continue."""
 
+import os
 import re
 import time
 
@@ -15,6 +16,80 @@ MIB = 1 << 20
 def wait_for_vector_percent(replica: Node, min_percent: int) -> None:
     replica.wait_until_serving()
     wait_until(lambda: int(replica.get_info()["local_vector_percent"]) >= min_percent, "vectors")
+
+
+def append_log_bytes(primary: Node, byte_count: int) -> None:
+    for _ in range(byte_count >> 16):
+        primary.execute("HSET", "large", "text", os.urandom(1 << 16))
+
+
+def get_log_bytes(node: Node) -> int:
+    return int(node.get_info("persistence")["log_bytes"])
+
+
+def test_keep_the_loaded_chunks_while_the_only_donor_is_down(cluster: Cluster) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    catalog = Catalog(primary, 30_000, 128)
+    proxy.pause_byte_count = MIB
+    replica = cluster.start_replica(proxy, shards=6)
+    wait_until(lambda: proxy.forwarded_byte_count >= MIB, "a part of the first stage")
+    primary.kill()
+    proxy.drop_connections()
+    proxy.resume()
+    # Exceeds the 20 s after which a fetch counts as stalled.
+    time.sleep(23)
+    primary.start().wait_until_serving()
+    catalog.assert_synced(primary, replica.wait_until_serving())
+    assert count_syncs(replica) == 1
+
+
+@pytest.mark.parametrize("failed_role", ["upstream", "primary"])
+def test_keep_a_backlog_beyond_the_log_retention_when_a_voter_fails(
+    cluster: Cluster, failed_role: str
+) -> None:
+    voters = [cluster.create_node(log_retention="8mb") for _ in range(3)]
+    proxies = [cluster.create_proxy(voter) for voter in voters]
+    for voter, proxy in zip(voters, proxies, strict=True):
+        voter.start(advertise=proxy.address, voters=",".join(p.address for p in proxies))
+    primary = cluster.initialize_voters(voters)[0]
+    primary.execute("HSET", "key", "text", "value")
+    replica = cluster.start_replica(*proxies).wait_until_serving().wait_for_all_vectors()
+    replica.kill()
+    append_log_bytes(primary, 6 * MIB)
+    wait_for_convergence(voters)
+    for proxy in proxies:
+        proxy.bytes_per_second = 100_000
+    replica.start()
+
+    def find_upstream_of_backlog() -> str | None:
+        info = replica.get_info()
+        return info.get("upstream") if int(info["lag_ms"]) > 3000 else None
+
+    upstream_address = wait_until(find_upstream_of_backlog, "a lagging stream")
+    upstream = voters[[proxy.address for proxy in proxies].index(upstream_address)]
+    replica.kill()
+    for proxy in proxies:
+        proxy.bytes_per_second = None
+        proxy.drop_connections()
+    primary = cluster.wait_for_primary(voters)
+    append_log_bytes(primary, 16 * MIB)
+    wait_for_convergence(voters)
+    for voter in voters:
+        voter.execute("SAVE")
+    failed_node = upstream if failed_role == "upstream" else primary
+    failed_node.kill()
+    primary = cluster.wait_for_primary([voter for voter in voters if voter != failed_node])
+    wait_for_convergence([primary, replica.start().wait_until_serving()])
+    assert replica.get_info()["last_sync_mode"] == "resume"
+
+
+def test_purge_the_log_before_the_first_checkpoint(cluster: Cluster, primary: Node) -> None:
+    Catalog(primary, 30_000, 128)
+    replica = cluster.start_replica(primary, failpoints="second-stage", log_retention="1mb")
+    assert replica.wait_until_serving().get_local_vector_percent() < 99
+    append_log_bytes(primary, 32 * MIB)
+    replica.wait_until_serving(primary.get_position())
+    wait_until(lambda: get_log_bytes(replica) < 16 * MIB, "a purged log", 30)
 
 
 def test_refuse_searches_until_a_slow_sync_is_consistent(cluster: Cluster) -> None:

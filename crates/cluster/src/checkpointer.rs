@@ -29,11 +29,8 @@ pub(crate) fn run_checkpointer(context: Arc<Context>) {
         if lifecycle.is_recoverable || !lifecycle.is_verified() {
             context.local.diagnostics.lock().checkpoint_problem = None;
         }
-        if !lifecycle.is_verified() {
-            continue;
-        }
         purge_unneeded_entries(&context);
-        if !is_checkpoint_due(&context, &lifecycle) {
+        if !lifecycle.is_verified() || !is_checkpoint_due(&context, &lifecycle) {
             continue;
         }
         let is_recoverable = lifecycle.is_recoverable;
@@ -128,17 +125,17 @@ pub(crate) async fn finish_first_checkpoint(context: &Context) {
     }
 }
 
-/// Purges nothing before the store is verified, because until then the log may be needed to replace
-/// a damaged checkpoint.
+/// Purges nothing before a restored store is verified, because until then the log may be needed to
+/// replace a damaged checkpoint. After a sync, no restart can use the log until the first checkpoint.
 fn purge_unneeded_entries(context: &Context) {
     // The lock keeps the log from being reset between reading the cursor and purging.
     let checkpoints = context.checkpoints.lock();
     let lifecycle = context.local.get_lifecycle();
-    let cursor = match &*checkpoints {
-        Some(checkpoints) => checkpoints.get_latest().map(|info| info.cursor),
-        None => Some(lifecycle.progress.cursor),
-    };
-    if let Some(cursor) = cursor.filter(|_| lifecycle.is_verified()) {
+    let is_synced = lifecycle.store.is_some() && !lifecycle.is_recoverable;
+    let latest = (checkpoints.as_ref()).and_then(|checkpoints| checkpoints.get_latest());
+    let cursor = (latest.map(|info| info.cursor))
+        .or((is_synced || checkpoints.is_none()).then_some(lifecycle.progress.cursor));
+    if let Some(cursor) = cursor.filter(|_| is_synced || lifecycle.is_verified()) {
         context.log.purge_before(cursor.log_index);
     }
 }

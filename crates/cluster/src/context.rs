@@ -1,10 +1,10 @@
 //! What the threads and tasks of a node share.
 
-use crate::NodeConfig;
 use crate::holders::HolderService;
 use crate::local_state::LocalState;
 use crate::topology::Topology;
 use crate::write::WriteQueue;
+use crate::{NodeConfig, VectorStorage};
 use parking_lot::Mutex;
 use std::path::PathBuf;
 use std::sync::atomic::AtomicU64;
@@ -24,6 +24,7 @@ pub(crate) struct Context {
     /// The data directory, or a temporary one.
     pub directory: PathBuf,
     pub log: Arc<Log>,
+    /// On a remote node, that of a store whose graph needs the vectors to be replaced.
     pub vector_storage: StorageConfig,
     /// The lock is held while a checkpoint is written, and while the log is reset.
     pub checkpoints: Mutex<Option<Checkpoints>>,
@@ -92,9 +93,14 @@ impl Context {
     }
 
     pub fn get_store_options(&self) -> StoreOptions {
+        let is_remote = matches!(self.config.vector_storage, VectorStorage::Remote)
+            && !self.local.get_lifecycle().needs_local_vectors();
         StoreOptions {
             shard_count: self.config.shard_count,
-            vector_storage: self.vector_storage.clone(),
+            vector_storage: match is_remote {
+                true => StorageConfig::Remote,
+                false => self.vector_storage.clone(),
+            },
             memory_limit_bytes: self.config.memory_limit_bytes,
         }
     }

@@ -13,19 +13,25 @@ const DONOR_TIMEOUT: Duration = Duration::from_secs(5);
 const DONOR_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
 
-/// Gives `store`, which has no usable graph, the shared one if a node supplies it within
+pub(crate) fn may_fetch_graph(context: &Context) -> bool {
+    // A leader of several voters hands over to one that has the graph, so it keeps trying too.
+    !context.is_only_voter() && !context.config.fails_renumbering
+}
+
+/// Gives `store`, which has no usable graph, the shared one, unless the attempts fail for
 /// `DONOR_TIMEOUT`. The caller keeps applying entries meanwhile.
 pub(crate) async fn fetch_shared_graph(context: Arc<Context>, store: Arc<Store>) {
-    let start_time = Instant::now();
-    // A leader of several voters hands over to one that has the graph, so it keeps trying too.
-    while !context.is_only_voter() && !context.config.fails_renumbering {
+    let mut failure_time = None;
+    while may_fetch_graph(&context) {
         match context
             .get_transfer()
             .adopt_shared_graph(store.clone())
             .await
         {
             Ok(()) => return tracing::info!("fetched the shared graph"),
-            Err(error) if start_time.elapsed() >= DONOR_TIMEOUT => {
+            Err(error)
+                if failure_time.get_or_insert_with(Instant::now).elapsed() >= DONOR_TIMEOUT =>
+            {
                 return tracing::warn!(%error, "cannot fetch the shared graph");
             }
             Err(_) => sleep(DONOR_RETRY_DELAY).await,
@@ -34,9 +40,10 @@ pub(crate) async fn fetch_shared_graph(context: Arc<Context>, store: Arc<Store>)
 }
 
 pub(crate) async fn run_adoption(context: Arc<Context>) {
+    // A node that plans its own links may never catch up, so this does not wait until it serves.
     // The failpoint simulates a persistent fault, so adoption must not end it.
     let is_due = |lifecycle: &Lifecycle| {
-        lifecycle.get_serving_store().is_some()
+        lifecycle.is_complete()
             && !lifecycle.progress.holds_shared_graph
             && !context.config.fails_renumbering
     };
@@ -44,7 +51,7 @@ pub(crate) async fn run_adoption(context: Arc<Context>) {
     loop {
         context.local.wait_for_lifecycle(is_due).await;
         sleep(delay).await;
-        let store = context.local.get_serving_store().map(|store| store.clone());
+        let store = context.local.get_lifecycle().get_complete_store().cloned();
         let Some(store) = store.filter(|store| !store.holds_shared_graph() && !context.is_leader())
         else {
             delay = FIRST_ADOPTION_DELAY;

@@ -19,9 +19,13 @@ use vecgraft_transport::IncomingPeer;
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 /// Exceeds the rank of every role.
 const DISK_RANK: u8 = 3;
+/// Exceeds the rank of every node that does not lag.
+const LAGGING_RANK: u8 = 2 * DISK_RANK;
+/// A request for a recent vector waits until its holder has applied the write.
+const MAX_HOLDER_LAG_MS: u64 = 1000;
 /// The read replicas to which one node keeps links.
 const MAX_REPLICA_HOLDER_COUNT: usize = 8;
-/// A node that reaches this many read replicas with vectors in memory keeps no link to a voter.
+/// A node that reaches this many current read replicas with vectors in memory keeps no link to a voter.
 const SUFFICIENT_REPLICA_HOLDER_COUNT: usize = 3;
 
 pub(crate) struct HolderService {
@@ -100,15 +104,17 @@ pub(crate) async fn track_holders(context: Arc<Context>) {
     }
 }
 
-/// Vectors in memory come before vectors on disk. Among equals, read replicas come first and the
-/// primary last.
+/// Lagging nodes come last, and vectors in memory before vectors on disk. Among equals, read replicas
+/// come first and the primary last.
 fn get_rank(node: &NodeStatus) -> u8 {
     let role_rank = match node.role {
         NodeRole::ReadReplica => 0,
         NodeRole::Voter => 1,
         NodeRole::Primary => 2,
     };
-    role_rank + DISK_RANK * u8::from(node.stores_vectors_on_disk)
+    role_rank
+        + DISK_RANK * u8::from(node.stores_vectors_on_disk)
+        + LAGGING_RANK * u8::from(node.lag_ms > MAX_HOLDER_LAG_MS)
 }
 
 /// `hasher` differs between nodes, so that they spread over the read replicas.
@@ -150,9 +156,13 @@ mod tests {
 
     #[test]
     fn select_a_few_replicas_and_the_voters_unless_enough_replicas_are_connected() {
-        for (replica_count, is_connected, expected_count) in
-            [(2, true, 5), (3, true, 3), (100, true, 8), (100, false, 11)]
-        {
+        for (replica_count, is_connected, lag_ms, expected_count) in [
+            (2, true, 0, 5),
+            (3, true, 0, 3),
+            (3, true, 12_000, 6),
+            (100, true, 0, 8),
+            (100, false, 0, 11),
+        ] {
             let nodes = (0..replica_count + 3).map(|index| NodeStatus {
                 address: index.to_string(),
                 role: if index < 3 {
@@ -162,6 +172,7 @@ mod tests {
                 },
                 state: ServingState::Serving,
                 local_vector_percent: 100,
+                lag_ms: if index < 3 { 0 } else { lag_ms },
                 ..NodeStatus::default()
             });
             let mut holders =

@@ -9,6 +9,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
+use std::time::Duration;
 use tokio::task::JoinHandle;
 use vecgraft_consensus::{Host, LogEnd, OperatorError};
 use vecgraft_lifecycle::HostState;
@@ -109,5 +110,10 @@ impl TransferHost for NodeHost {
 
     fn list_nodes(&self) -> Vec<NodeStatus> {
         self.context.list_nodes()
+    }
+
+    fn get_stream_lag(&self) -> Duration {
+        let commit_index = self.context.log.get_bounds().commit_index;
+        self.context.topology.get_stream_lag(commit_index)
     }
 }

@@ -5,6 +5,7 @@ use crate::context::Context;
 use crate::damaged_log::move_aside;
 use crate::host::NodeHost;
 use crate::local_state::{Event, Lifecycle, LocalState};
+use crate::stream::retain_backlogs;
 use crate::temporary_directory::create_node_directory;
 use crate::topology::{self, Topology};
 use crate::{
@@ -70,9 +71,10 @@ impl Node {
         let context = Arc::new(Context {
             checkpoints: Mutex::new(checkpoints),
             vector_storage: match config.vector_storage {
-                VectorStorage::Disk => create_disk_storage(&directory, &log)?,
+                VectorStorage::Disk | VectorStorage::Remote => {
+                    create_disk_storage(&directory, &log)?
+                }
                 VectorStorage::Memory => StorageConfig::Memory,
-                VectorStorage::Remote => StorageConfig::Remote,
             },
             log,
             directory,
@@ -111,6 +113,7 @@ impl Node {
         context.record_cluster_version(consensus.get_cluster_version());
         context.consensus.get_or_init(|| consensus);
 
+        (context.runtime).spawn(retain_backlogs(context.clone()));
         let applier_context = context.clone();
         // A pool lasts until its jobs have ended.
         (roles::APPLIER.create_pool()?)

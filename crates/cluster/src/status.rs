@@ -210,7 +210,10 @@ impl Context {
                 _ => lifecycle.progress.local_vector_percent,
             },
             awaits_first_checkpoint,
-            stores_vectors_on_disk: self.vector_storage.is_disk(),
+            stores_vectors_on_disk: store.map_or(
+                matches!(self.config.vector_storage, crate::VectorStorage::Disk),
+                |store| store.options.vector_storage.is_disk(),
+            ),
             memory_limit_bytes: self.config.memory_limit_bytes,
             exceeds_memory_limit: memory_excess.is_some(),
             is_disk_low: self.local.is_disk_low.load(Relaxed),

@@ -8,6 +8,9 @@ use std::mem::take;
 use std::sync::Arc;
 use vecgraft_model::{Cursor, HistoryRelation, Lineage, LogIndex, Position, SyncMode};
 
+/// The first rejection can be due to a new shared graph, which the second sync receives.
+const MAX_REJECTED_REMOTE_GRAPH_COUNT: u32 = 2;
+
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum State {
     Restoring,
@@ -63,6 +66,8 @@ pub struct Lifecycle<Store> {
     pub needs_reload: bool,
     /// The checkpoint is kept until a store that does not depend on it has been verified.
     has_unusable_checkpoint: bool,
+    /// Consecutive remote stores whose graph failed its verification.
+    rejected_remote_graph_count: u32,
     /// Once a store has served, a read in progress can show any position that it reaches.
     has_served: bool,
     pub(crate) served_position: Position,
@@ -91,6 +96,7 @@ impl<Store> Lifecycle<Store> {
             may_replay_log,
             needs_reload: false,
             has_unusable_checkpoint: false,
+            rejected_remote_graph_count: 0,
             has_served: false,
             served_position: Position::default(),
         }
@@ -155,22 +161,21 @@ impl<Store> Lifecycle<Store> {
             (Event::Succeeded, state) => {
                 self.checkpoint_lacks_links |=
                     matches!(state, State::FetchingGraph | State::Rebuilding);
-                self.damage = None;
+                (self.damage, self.rejected_remote_graph_count) = (None, 0);
                 self.state = match take(&mut self.has_unusable_checkpoint) {
                     true => State::RemovingCheckpoint,
                     false => State::CatchingUp,
                 };
             }
             // Both a rebuild and an adoption compute codes from the vectors.
-            (Event::GraphDamaged(reason), _) if self.progress.is_remote => {
+            (Event::GraphDamaged(reason), state) if self.progress.is_remote => {
+                let count = self.rejected_remote_graph_count + u32::from(state == State::Verifying);
                 self.drop_store(Some(reason));
+                self.rejected_remote_graph_count = count;
             }
             (Event::GraphDamaged(reason), state) => {
                 (self.damage, self.state) = (Some(reason), State::FetchingGraph);
-                // A graph that just came from another node would probably be damaged again.
-                if state == State::FetchingGraph
-                    || (state, self.sync_mode) == (State::Verifying, SyncMode::Graph)
-                {
+                if state == State::FetchingGraph {
                     (self.state, self.sync_mode) = (State::Rebuilding, SyncMode::Rebuild);
                     self.rebuild_count += 1;
                 }
@@ -207,6 +212,11 @@ impl<Store> Lifecycle<Store> {
         self.advance_store(cluster);
     }
 
+    /// True if the next sync of a remote node must store the vectors, so that it can replace the graph.
+    pub fn needs_local_vectors(&self) -> bool {
+        self.rejected_remote_graph_count >= MAX_REJECTED_REMOTE_GRAPH_COUNT
+    }
+
     fn is_reloadable(&self) -> bool {
         self.is_recoverable && self.has_data_directory
     }
@@ -222,7 +232,7 @@ impl<Store> Lifecycle<Store> {
         if self.is_reloadable() {
             self.stored_history = Some((self.progress.lineage.clone(), self.progress.cursor));
         }
-        self.promotion_index = None;
+        (self.promotion_index, self.rejected_remote_graph_count) = (None, 0);
         (self.store, self.progress, self.damage) = (None, Progress::default(), damage);
         (self.is_recoverable, self.checkpoint_lacks_links) = (false, false);
         self.generation += 1;

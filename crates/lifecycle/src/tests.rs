@@ -276,21 +276,20 @@ fn stop_following_only_after_catching_up_through_a_stream_of_the_current_primary
 }
 
 #[test]
-fn rebuild_a_damaged_snapshot_at_once_but_first_fetch_the_graph_of_a_checkpoint() {
+fn rebuild_a_damaged_graph_only_after_its_fetch_has_failed() {
     let create_event = || Event::GraphDamaged("dangling link".into());
-    let mut node = Fixture::new(false);
-    node.load_store(SyncMode::Graph, 10);
-    assert_eq!(node.send_event(create_event()), State::Rebuilding);
-
-    let mut node = Fixture::new(false);
-    node.load_store(SyncMode::Resume, 10);
-    assert_eq!(node.send_event(create_event()), State::FetchingGraph);
-    assert_eq!(node.send_event(create_event()), State::Rebuilding);
-    assert_eq!(node.lifecycle.get_serving_state(), ServingState::Rebuilding);
-    assert_eq!(
-        (node.lifecycle.sync_mode, node.lifecycle.rebuild_count),
-        (SyncMode::Rebuild, 1)
-    );
+    for origin in [SyncMode::Graph, SyncMode::Resume] {
+        let mut node = Fixture::new(false);
+        node.load_store(origin, 10);
+        assert_eq!(node.send_event(create_event()), State::FetchingGraph);
+        assert_eq!(node.send_event(create_event()), State::Rebuilding);
+        assert_eq!(node.lifecycle.get_serving_state(), ServingState::Rebuilding);
+        assert_eq!(
+            (node.lifecycle.sync_mode, node.lifecycle.rebuild_count),
+            (SyncMode::Rebuild, 1)
+        );
+        assert_eq!(node.send_event(create_event()), State::FetchingGraph);
+    }
 }
 
 #[test]
@@ -430,9 +429,11 @@ fn serve_but_neither_donate_nor_save_nor_lead_without_all_vectors() {
 #[test]
 fn wait_for_all_vectors_before_a_rebuild() {
     let mut node = load_first_stage();
-    node.send_event(Event::GraphDamaged("renumbering failed".into()));
-    assert_eq!(node.lifecycle.get_action(), Action::AwaitVectors(&()));
-    assert!(node.lifecycle.needs_vectors());
+    for _ in [State::FetchingGraph, State::Rebuilding] {
+        node.send_event(Event::GraphDamaged("renumbering failed".into()));
+        assert_eq!(node.lifecycle.get_action(), Action::AwaitVectors(&()));
+        assert!(node.lifecycle.needs_vectors());
+    }
     node.apply_through(CONFIRMED_INDEX);
     assert_eq!(node.lifecycle.get_action(), Action::RebuildGraph(&()));
 }

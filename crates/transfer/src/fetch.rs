@@ -7,6 +7,7 @@ use crate::member::Member;
 use crate::planning::RELAY_TIME_DIVISOR;
 use crate::planning::connection_budget::ConnectionBudget;
 use crate::planning::sources::Demand;
+use crate::planning::stream_priority::StreamPriority;
 use crate::protocol::{RECEIVE_TIMEOUT, describe_content};
 use crate::sink::ChunkSink;
 use crate::worker::run_worker;
@@ -22,7 +23,7 @@ use vecgraft_threads::roles;
 const TICK_INTERVAL: Duration = Duration::from_millis(10);
 /// A short sync logs no progress, and a long one a readable amount.
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(5);
-/// Long enough for a failover or for a donor's restart.
+/// Long enough for a failover. A first stage counts only the time in which another could begin.
 const STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Half the shortest interval at which the list of nodes changes.
 const DONOR_LIST_INTERVAL: Duration = Duration::from_millis(100);
@@ -82,11 +83,16 @@ impl Fetch {
         let (mut idle_duration, mut stall_duration) = (Duration::ZERO, Duration::ZERO);
         let mut budget = ConnectionBudget::new(vecgraft_threads::get_core_count());
         let (mut last_log_time, mut next_list_time) = (Instant::now(), Instant::now());
+        let is_first_stage = matches!(*member.sink.read(), ChunkSink::Snapshot(_));
+        let mut stream_priority = StreamPriority::default();
         while !member.schedule.lock().is_complete() {
             if let Some(error) = member.load_error.lock().take() {
                 return Err(error);
             }
-            if member.has_progress.swap(false, Relaxed) {
+            let is_yielding = member.manifest.is_vectors_only()
+                && stream_priority.must_yield(self.transfer.host.get_stream_lag(), Instant::now());
+            member.is_yielding.store(is_yielding, Relaxed);
+            if member.has_progress.swap(false, Relaxed) || is_yielding {
                 (idle_duration, stall_duration) = Default::default();
             } else if member.has_busy_source.swap(false, Relaxed) {
                 stall_duration = Duration::ZERO;
@@ -105,6 +111,9 @@ impl Fetch {
                 next_list_time = tick_time + DONOR_LIST_INTERVAL;
                 let donors = self.transfer.list_donors(&member.manifest);
                 member.sources.lock().set_donors(&donors);
+                if is_first_stage && !self.transfer.has_graph_donor() {
+                    stall_duration = Duration::ZERO;
+                }
             }
             let backlog_count = member.schedule.lock().count_backlog();
             self.open_connections(Demand {

@@ -81,6 +81,12 @@ impl Transfer {
         nodes
     }
 
+    /// Returns whether a node is listed from which [`Self::adopt_shared_graph`] can fetch.
+    pub fn has_graph_donor(&self) -> bool {
+        (self.list_serving_nodes().iter())
+            .any(|node| node.has_all_vectors() && node.holds_shared_graph)
+    }
+
     pub(crate) fn list_donors(&self, manifest: &Manifest) -> Donors {
         let mut donors = Donors::default();
         for node in self.list_serving_nodes() {

@@ -56,6 +56,8 @@ pub struct Member {
     pub busy_duration: UnfairMutex<Duration>,
     /// As of the last tick, the fetch waits for the link more than for a core on either end.
     pub is_link_limited: AtomicBool,
+    /// As of the last tick, no further chunk may be requested, because the stream needs the link.
+    pub is_yielding: AtomicBool,
     pub last_error: UnfairMutex<String>,
     /// A failure to load a chunk that arrived intact. It ends the fetch.
     pub load_error: UnfairMutex<Option<TransferError>>,
@@ -103,6 +105,7 @@ impl Member {
             has_busy_source: AtomicBool::new(false),
             busy_duration: UnfairMutex::default(),
             is_link_limited: AtomicBool::new(true),
+            is_yielding: AtomicBool::new(false),
             last_error: UnfairMutex::new("none".to_owned()),
             load_error: UnfairMutex::default(),
             changed: Notify::new(),

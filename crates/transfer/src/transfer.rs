@@ -14,7 +14,7 @@ use crate::{Fetch, TransferError};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tokio::sync::{RwLock, Semaphore};
 use vecgraft_log::Log;
 use vecgraft_model::{NodeAddress, NodeStatus, SyncProgress};
@@ -29,6 +29,8 @@ pub trait TransferHost: Send + Sync {
     /// Returns the store if it serves reads. It may lack vectors.
     fn get_serving_store(&self) -> Option<Arc<Store>>;
     fn list_nodes(&self) -> Vec<NodeStatus>;
+    /// Returns the lag of the local log, or zero while there is no primary.
+    fn get_stream_lag(&self) -> Duration;
 }
 
 pub struct Transfer {

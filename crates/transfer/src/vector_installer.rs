@@ -66,8 +66,10 @@ impl VectorInstaller {
             })?;
             table.install_deferred_vectors(slots)?;
         }
-        let is_current =
-            role == SourceRole::Donor && !bytes.is_empty() && upper_bound >= self.start_index;
+        // A donor can reach `upper_bound` after it has copied a slot, but has the manifest's cursor before.
+        let is_current = role == SourceRole::Donor
+            && !bytes.is_empty()
+            && self.manifest.get_cursor().log_index >= self.start_index;
         let old_entry = (self.received_chunks.lock()).insert(chunk_id, is_current);
         Ok(old_entry.is_none())
     }
@@ -126,19 +128,25 @@ mod tests {
     fn suspect_only_a_donor_that_is_not_behind() {
         let store = Source::new(1, 4, 10).store;
         let manifest = store.begin_snapshot().into_vectors_only();
-        let (chunk_id, start_index) = (manifest.list_chunks()[0], store.get_cursor().log_index);
+        let (chunk_id, manifest_index) = (manifest.list_chunks()[0], store.get_cursor().log_index);
         let table = store
             .get_vector_table(chunk_id.get_table_id().unwrap())
             .unwrap();
         table.import_fingerprints(SlotIndex(0), &[table.get_fingerprint(SlotIndex(0))]);
         let other_vector = vec![1; table.get_vector_bytes()];
-        for (role, source_index, expected) in [
-            (SourceRole::Donor, start_index - 1, false),
-            (SourceRole::Relay, start_index, false),
-            (SourceRole::Donor, start_index, true),
+        for (role, start_index, upper_bound, expected) in [
+            (SourceRole::Donor, manifest_index + 1, manifest_index, false),
+            (
+                SourceRole::Donor,
+                manifest_index + 1,
+                manifest_index + 1,
+                false,
+            ),
+            (SourceRole::Relay, manifest_index, manifest_index, false),
+            (SourceRole::Donor, manifest_index, manifest_index, true),
         ] {
             let installer = VectorInstaller::new(store.clone(), manifest.clone(), start_index);
-            (installer.load_chunk(chunk_id, role, source_index, &other_vector)).unwrap();
+            (installer.load_chunk(chunk_id, role, upper_bound, &other_vector)).unwrap();
             assert_eq!(installer.has_rejected_vectors(), expected);
         }
     }

@@ -144,6 +144,7 @@ impl<'a> Worker<'a> {
         let is_pipeline_short = pending_count < MAX_PENDING_REQUEST_COUNT
             && pending_sizes.sum::<u64>() < self.window.get_pipeline_bytes();
         (pending_count < self.role.get_pipeline_depth() || is_pipeline_short)
+            && !self.member.is_yielding.load(Relaxed)
             && !(self.member.sources.lock()).has_excess_connection(self.source_index)
     }
 

@@ -159,15 +159,20 @@ impl VectorTable {
         bytes: &mut [u8],
         fingerprints: &[Fingerprint],
     ) -> Result<(), VectorError> {
-        let slots = (first_slot.0..).map(SlotIndex);
-        for ((vector, slot), fingerprint) in bytes
-            .chunks_mut(self.layout.vector_bytes)
-            .zip(slots)
-            .zip(fingerprints)
-        {
-            if !self.is_absent(slot) && *fingerprint != self.peek_fingerprint(slot) {
-                rows.visit_vectors(&self.checksums, &[slot], vector, &mut |_, _| {})?;
-            }
+        let get_index = |slot: SlotIndex| (slot.0 - first_slot.0) as usize;
+        let mut outdated_slots = Vec::new();
+        for part in split_by_word(first_slot.0..first_slot.0 + fingerprints.len() as u32) {
+            // A write can reach the file before its writer marks the slot as present, under this lock.
+            let _word = self.absent.lock_word(part.start);
+            outdated_slots.extend(part.map(SlotIndex).filter(|&slot| {
+                !self.is_absent(slot)
+                    && fingerprints[get_index(slot)] != self.peek_fingerprint(slot)
+            }));
+        }
+        let vector_bytes = self.layout.vector_bytes;
+        for slot in outdated_slots {
+            let vector = &mut bytes[get_index(slot) * vector_bytes..][..vector_bytes];
+            rows.visit_vectors(&self.checksums, &[slot], vector, &mut |_, _| {})?;
         }
         self.write_to_file(
             rows,
@@ -188,5 +193,43 @@ impl VectorTable {
 
     pub(crate) fn report_absence(&self, slot: Option<SlotIndex>) -> Result<(), VectorError> {
         slot.map_or(Ok(()), |slot| Err(VectorError::Absent { slot: slot.0 }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{StorageConfig, WriteBarrier};
+    use std::time::Duration;
+    use vecgraft_model::TableId;
+
+    #[test]
+    fn keep_a_flushed_vector_whose_writer_has_yet_to_mark_it_present() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let config = StorageConfig::Disk {
+            directory: directory.path().to_owned(),
+            write_barrier: WriteBarrier::default(),
+            min_vector_bytes: 0,
+        };
+        let (old_vector, new_vector, slot) = ([1; 4096], [2; 4096], SlotIndex(0));
+        let table = VectorTable::new(&config, TableId(1), old_vector.len());
+        let Rows::Disk(rows) = &table.rows else {
+            unreachable!("the table is on disk");
+        };
+        table.import_fingerprints(slot, &[table.compute_fingerprint(&old_vector)]);
+        std::thread::scope(|scope| {
+            let word = table.absent.lock_word(slot.0);
+            (rows.write_vector(&table.checksums, slot, &new_vector)).unwrap();
+            rows.buffer.save_vectors(1).unwrap();
+            let install = || table.install_vectors(slot, &old_vector, &mut Default::default());
+            let installer = scope.spawn(install);
+            // The installer blocks on `word`, which cannot be observed. Less time never fails the test.
+            std::thread::sleep(Duration::from_millis(200));
+            word.mark_present(0..1);
+            drop(word);
+            installer.join().unwrap().unwrap();
+        });
+        let buffer = &mut AlignedBuffer::default();
+        assert_eq!(table.read_vector(slot, buffer).unwrap(), new_vector);
     }
 }

@@ -2,12 +2,19 @@
 
 use super::redo::list_records;
 use super::{APPLY_BATCH_BYTES, Applier, Outcome, report_data_damage};
-use crate::graph_adoption::fetch_shared_graph;
+use crate::graph_adoption::{fetch_shared_graph, may_fetch_graph};
 use crate::local_state::Event;
 use std::future::pending;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tokio_util::task::AbortOnDropHandle;
+use vecgraft_lifecycle::State;
 use vecgraft_store::{ApplyError, Store};
+
+/// A first rebuild is abandoned for a donor's graph no sooner than this.
+const FIRST_REBUILD_DURATION: Duration = Duration::from_secs(1);
+/// Each further one gets this multiple, so that one ends even if every fetch fails.
+const REBUILD_DURATION_FACTOR: u32 = 4;
 
 impl Applier {
     /// Does a step of background work on rebuilt graphs if no entry waits, and returns whether it
@@ -22,6 +29,9 @@ impl Applier {
 
     /// Keeps the store current, so that the arriving vectors match its checksums.
     pub(super) fn await_vectors(&mut self, store: &Store, reason: &str) -> Outcome {
+        if self.state == State::FetchingGraph && !may_fetch_graph(&self.context) {
+            return Err(Event::GraphDamaged(reason.to_owned()));
+        }
         tracing::warn!(%reason, "the graph is unusable; waiting for the vectors");
         store.repair_labels();
         while store.get_local_vector_percent() < 100 {
@@ -61,11 +71,23 @@ impl Applier {
         }
     }
 
-    /// Follows the log meanwhile, so that the rebuild ends without a backlog.
+    /// Follows the log meanwhile, so that the rebuild ends without a backlog. That needs this node to
+    /// link faster than the primary writes, so the rebuild is abandoned once there is a donor.
     pub(super) fn rebuild_graph(&mut self, store: &Store, reason: &str) -> Outcome {
         tracing::warn!(%reason, "the graph is damaged; rebuilding it from the vectors");
         let mut rebuild = store.begin_rebuild();
+        let start_time = Instant::now();
+        let min_duration = FIRST_REBUILD_DURATION
+            .saturating_mul(REBUILD_DURATION_FACTOR.saturating_pow(self.abandoned_rebuild_count));
         while !rebuild.run_step() {
+            if start_time.elapsed() >= min_duration
+                && may_fetch_graph(&self.context)
+                && self.context.get_transfer().has_graph_donor()
+            {
+                tracing::info!("a node has the shared graph; abandoning the rebuild");
+                self.abandoned_rebuild_count += 1;
+                return Err(Event::GraphDamaged(reason.to_owned()));
+            }
             let commit_index = self.context.log.get_bounds().commit_index;
             self.check_store(store)?;
             while store.get_cursor().log_index < commit_index {

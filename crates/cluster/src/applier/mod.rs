@@ -44,6 +44,8 @@ pub(crate) struct Applier {
     reload_time: Option<Instant>,
     /// When the first read failed since a store was last verified.
     read_failure_time: Option<Instant>,
+    /// Since a store was last verified.
+    abandoned_rebuild_count: u32,
     /// The bounds of the log before consensus started, or when a verified store was last dropped.
     stored_bounds: LogBounds,
 }
@@ -64,6 +66,7 @@ pub(crate) fn run_applier(
         disk_check_time: Instant::now(),
         reload_time: None,
         read_failure_time: None,
+        abandoned_rebuild_count: 0,
         stored_bounds: bounds,
     };
     loop {
@@ -114,7 +117,7 @@ impl Applier {
             Action::RebuildGraph(store) => self.rebuild_graph(store, damage),
             Action::RemoveCheckpoint => Ok(self.remove_checkpoint()),
             Action::Apply(store) => {
-                self.read_failure_time = None;
+                (self.read_failure_time, self.abandoned_rebuild_count) = (None, 0);
                 self.apply_entries(store, next_entries)
             }
             Action::DropStore { needs_resync } => {

@@ -75,6 +75,11 @@ async fn sync_and_follow(
         context.handle_event(Event::DonorsScrubbed);
     }
     context.topology.wait_for_primary().await;
+    if local.get_lifecycle().needs_local_vectors() {
+        let problem =
+            "the synced graph was unusable twice; storing the vectors on disk to replace it";
+        report_problem(context, problem.to_owned());
+    }
     let fetch = context
         .get_transfer()
         .begin_fetch(context.get_store_options(), context.get_sync_options())

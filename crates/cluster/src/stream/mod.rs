@@ -1,5 +1,6 @@
 //! The stream of committed log entries from an upstream node to a read replica.
 
+mod backlog_leases;
 mod diagnostics;
 mod follower;
 mod messages;
@@ -10,6 +11,7 @@ mod upstream;
 #[cfg(test)]
 mod wire_tests;
 
+pub(crate) use backlog_leases::retain_backlogs;
 pub(crate) use diagnostics::reset_stream;
 pub(crate) use follower::run_follower;
 pub(crate) use receiver::get_resume_index;

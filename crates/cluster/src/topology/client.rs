@@ -448,6 +448,7 @@ impl PrimaryLink {
         let relay_delay = (reply.assignment.as_ref()).map_or(Duration::ZERO, |new| new.relay_delay);
         *context.topology.round_trip.lock() = self.round_trip + relay_delay;
         context.topology.upstream.set_assignment(reply.assignment);
+        *context.topology.reported_backlog_index.lock() = reply.backlog_index;
         self.view = Some(view);
         (self.nodes, self.node_count) = (reply.nodes, reply.node_count);
         self.voters = reply.voters;

@@ -162,4 +162,7 @@ pub(super) struct PrimaryReply {
     /// Present with `lineage`, unless the log has failed.
     #[n(11)]
     pub peer_state: Option<PeerState>,
+    /// The first entry that a lagging node with a stream has yet to receive. Only for a voter.
+    #[n(12)]
+    pub backlog_index: Option<LogIndex>,
 }

@@ -67,6 +67,8 @@ pub(crate) struct Topology {
     /// The shortest time that a poll took on the latest connection to a primary, plus the round trips of
     /// the relays above this node.
     round_trip: Mutex<Duration>,
+    /// The primary's latest result of `find_backlog_index`.
+    pub reported_backlog_index: Mutex<Option<LogIndex>>,
     problem: Mutex<Option<String>>,
     /// The latest leadership of a primary that has stopped because its disk is old.
     pub old_disk_nonce: Mutex<Option<u64>>,
@@ -87,6 +89,7 @@ impl Topology {
             streamed_list: watch::Sender::default(),
             lag: Mutex::new(LagTracker::new(Instant::now())),
             round_trip: Mutex::default(),
+            reported_backlog_index: Mutex::default(),
             problem: Mutex::default(),
             old_disk_nonce: Mutex::default(),
             abandoned_positions: Mutex::default(),
@@ -123,6 +126,19 @@ impl Topology {
     /// Returns the lag of a state or log that ends at `log_index`.
     pub fn get_lag(&self, log_index: LogIndex) -> Duration {
         self.lag.lock().get_lag(Instant::now(), log_index)
+    }
+
+    /// Returns the lag of a log that ends at `log_index` which distance cannot explain, or zero
+    /// without a primary.
+    pub fn get_stream_lag(&self, log_index: LogIndex) -> Duration {
+        let round_trip = *self.round_trip.lock();
+        let lag = (self.lag.lock()).get_excess_lag(Instant::now(), log_index, round_trip);
+        lag * u32::from(self.get_primary().is_some())
+    }
+
+    /// On the primary, returns the first entry that a lagging node with a stream has yet to receive.
+    pub fn find_backlog_index(&self) -> Option<LogIndex> {
+        self.registry.lock().find_backlog_index(Instant::now())
     }
 
     /// Returns the least log index whose lag is within `MAX_LAG` plus `round_trip`, which a node

@@ -2,7 +2,7 @@
 
 use super::messages::{Assignment, Report};
 use super::traffic_limits::get_replica_poll_interval;
-use super::tree::StreamTree;
+use super::tree::{MAX_RELAY_LAG, StreamTree};
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use vecgraft_model::{LogIndex, NodeAddress, NodeStatus};
@@ -12,6 +12,8 @@ const REPORT_LIFETIME: Duration = Duration::from_millis(950);
 
 struct Member {
     status: NodeStatus,
+    /// The entry at which its log continues, if that lags.
+    backlog_index: Option<LogIndex>,
     report_time: Instant,
     expiry_time: Instant,
 }
@@ -40,6 +42,8 @@ impl Registry {
         let relay_delay = tree.sum_relay_delays(&report.status.address);
         let member = Member {
             status: report.status,
+            backlog_index: (report.log.filter(|log| log.lag > MAX_RELAY_LAG))
+                .map(|log| log.resume_index),
             report_time: now,
             expiry_time: now
                 + get_replica_poll_interval(self.count_nodes())
@@ -52,6 +56,13 @@ impl Registry {
             slot,
             relay_delay,
         })
+    }
+
+    pub fn find_backlog_index(&mut self, now: Instant) -> Option<LogIndex> {
+        self.remove_expired(now);
+        let streaming_members =
+            (self.members.values()).filter(|member| member.status.upstream_address.is_some());
+        (streaming_members.filter_map(|member| member.backlog_index)).min()
     }
 
     /// Includes the primary.

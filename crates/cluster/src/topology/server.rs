@@ -155,5 +155,6 @@ async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: 
         nodes: (poll.needs_nodes).then(|| select_list(context, nonce, is_voter)),
         address,
         peer_state,
+        backlog_index: is_voter.then(|| topology.find_backlog_index()).flatten(),
     }))
 }

@@ -16,7 +16,7 @@ use vecgraft_model::{LogIndex, NodeAddress, ServingState};
 /// of a link that may be carrying a snapshot.
 pub(crate) const FAN_OUT: usize = 2;
 /// A node whose log is older than this is *lagging*.
-const MAX_RELAY_LAG: Duration = Duration::from_secs(1);
+pub(super) const MAX_RELAY_LAG: Duration = Duration::from_secs(1);
 /// The interval at which a node's upstream is reconsidered. It doubles with each move that has not
 /// ended the node's lag, because the node's own link may be the cause.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -384,9 +384,12 @@ impl StreamTree {
         candidates
     }
 
-    /// Returns true if `relay` has the next entry of `child`, or is going to receive it.
+    /// Returns true if `relay` has the next entry of `child`, or is going to receive it soon.
     fn has_entries_for(&self, relay: &str, child: &str) -> bool {
-        self.nodes[relay].log.first_index <= self.nodes[child].log.resume_index
+        let (relay, child) = (self.nodes[relay].log, self.nodes[child].log);
+        let is_far_behind =
+            relay.resume_index < child.resume_index && relay.lag > child.lag + MAX_RELAY_LAG;
+        relay.first_index <= child.resume_index && !is_far_behind
     }
 
     /// The primary feeds read replicas only while no other voter can. If the voters only send slowly,

@@ -186,6 +186,20 @@ fn keep_the_tree_while_all_replicas_lag() {
 }
 
 #[test]
+fn feed_new_replicas_from_current_nodes_while_the_old_ones_lag() {
+    let mut cluster = Cluster::start(0, 2);
+    let is_slow = |_: &str, node: &str| ["0", "1"].contains(&node);
+    cluster.run_polls(3, is_slow);
+    for address in ["new0", "new1"] {
+        cluster.add_node(address, NodeRole::ReadReplica, 2 * FIRST_INDEX);
+    }
+    for _ in 0..10 {
+        cluster.run_polls(1, is_slow);
+        assert_eq!(cluster.list_lagging_nodes(), ["0", "1"]);
+    }
+}
+
+#[test]
 fn move_only_the_children_of_a_relay_that_sends_slowly() {
     let mut cluster = Cluster::start(0, 14);
     let mut expected = cluster.check_tree();

@@ -117,6 +117,7 @@ fn keep_the_messages_of_version_4() {
             nodes: vec![create_status(1)],
         })),
         peer_state: Some(Default::default()),
+        backlog_index: None,
     };
     encodings.add_message("Primary", PollReply::Primary(reply.into()));
     let redirect = Redirect {

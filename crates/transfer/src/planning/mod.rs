@@ -8,6 +8,7 @@ pub mod schedule;
 #[cfg(test)]
 mod simulation;
 pub mod sources;
+pub mod stream_priority;
 #[cfg(test)]
 mod tests;
 

@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
@@ -53,6 +53,7 @@ struct Link {
 struct Host {
     store: Option<Arc<Store>>,
     nodes: Arc<Mutex<Vec<NodeStatus>>>,
+    catch_up_time: Arc<Mutex<Instant>>,
 }
 
 impl TransferHost for Host {
@@ -69,6 +70,10 @@ impl TransferHost for Host {
     fn list_nodes(&self) -> Vec<NodeStatus> {
         self.nodes.lock().clone()
     }
+
+    fn get_stream_lag(&self) -> Duration {
+        (self.catch_up_time.lock()).saturating_duration_since(Instant::now())
+    }
 }
 
 #[derive(Default)]
@@ -79,6 +84,8 @@ pub struct Network {
 pub struct Node {
     pub transfer: Arc<Transfer>,
     pub log: Arc<Log>,
+    /// The lag of the node's stream falls until this time.
+    pub catch_up_time: Arc<Mutex<Instant>>,
     link: Arc<Link>,
     _log_directory: tempfile::TempDir,
 }
@@ -114,7 +121,9 @@ impl Network {
         }
         let log_directory = tempfile::tempdir().unwrap();
         let log = Log::open(log_directory.path(), LogOptions::default()).unwrap();
+        let catch_up_time = Arc::new(Mutex::new(Instant::now()));
         let host = Arc::new(Host {
+            catch_up_time: catch_up_time.clone(),
             store,
             nodes: self.nodes.clone(),
         });
@@ -131,6 +140,7 @@ impl Network {
         Node {
             transfer,
             log,
+            catch_up_time,
             link,
             _log_directory: log_directory,
         }

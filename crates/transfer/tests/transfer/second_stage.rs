@@ -5,7 +5,7 @@ use crate::node::{Fault, Node};
 use crate::source::{Source, create_options};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::task::JoinHandle;
 use vecgraft_model::{ReadCommand, WriteCommand};
 use vecgraft_store::{ExecuteReads, LoadedStore, Store};
@@ -41,6 +41,23 @@ async fn wait_for_progress(store: &Store) {
     while store.get_local_vector_percent() < 50 {
         tokio::time::sleep(Duration::from_millis(5)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_no_vectors_until_the_stream_has_caught_up() {
+    let mut cluster = start_cluster(1).await;
+    let replica = load_first_stage(&cluster).await;
+    *replica.0.catch_up_time.lock() = Instant::now() + Duration::from_secs(3600);
+    let read_count = cluster.donors[0].get_read_count();
+    let stage = spawn_second_stage(&replica);
+    while cluster.donors[0].get_read_count() == read_count {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    assert_eq!(replica.1.get_local_vector_percent(), 0);
+    *replica.0.catch_up_time.lock() = Instant::now();
+    stage.await.unwrap();
+    cluster.source.assert_equal_state(&replica.1);
 }
 
 #[tokio::test(flavor = "multi_thread")]
