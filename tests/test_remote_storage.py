@@ -136,7 +136,8 @@ def test_sync_again_when_a_rebuilt_primary_replaces_the_graph(
 def test_rebuild_from_vectors_on_disk_if_each_synced_graph_is_unusable(
     cluster: Cluster, primary: Node
 ) -> None:
-    catalog = load_catalog(primary)
+    # A rebuild in disk mode makes about 1,000 reads for each vector.
+    catalog = Catalog(primary, 1000, 64)
     replica = cluster.start_replica(primary, vector_storage="remote", failpoints="renumber")
     info = replica.wait_until_serving().get_info()
     assert (info["last_sync_mode"], count_syncs(replica)) == ("rebuild", 3)
