@@ -1,12 +1,15 @@
 """A read that would allocate more than the budget gets `OOM`."""
 
 import select
+import struct
+from contextlib import ExitStack
 
 import pytest
 
 from harness import Cluster, Node
 from harness.raw_client import ErrorReply, RawClient, encode_request
 from harness.search import execute_commands
+from harness.support import wait_until
 
 
 @pytest.fixture
@@ -76,3 +79,50 @@ def test_delay_a_read_that_has_no_budget_for_the_changes_of_a_large_delete(
         while not select.select([writer.socket], [], [], 0)[0]:
             assert reader.execute("EXISTS", keys[0], keys[-1]) in (0, 2)
         assert writer.read_reply() == len(keys)
+
+
+def load_points(cluster: Cluster, point_count: int) -> Node:
+    node = cluster.start_primary(max_client_memory="16mb", threads=2)
+    field = "v VECTOR FLAT 6 TYPE FLOAT32 DIM 1 DISTANCE_METRIC L2"
+    node.execute("FT.CREATE", "points", "SCHEMA", *field.split())
+    numbers = range(point_count)
+    execute_commands(node, (("HSET", n, "v", struct.pack("<f", n)) for n in numbers))
+    return node
+
+
+def build_range_search(term_count: int) -> tuple[object, ...]:
+    query = " | ".join(["@v:[VECTOR_RANGE 1e12 $q]"] * term_count)
+    return ("FT.SEARCH", "points", query, "PARAMS", 2, "q", bytes(4), "LIMIT", 0, 0)
+
+
+def test_refuse_only_the_reads_that_do_not_fit_the_budget_alone(cluster: Cluster) -> None:
+    node = load_points(cluster, 120_000)
+    with ExitStack() as stack:
+        clients = [stack.enter_context(RawClient(node.port)) for _ in range(12)]
+        assert is_out_of_memory(clients[0].execute(*build_range_search(16)))
+        for client in clients:
+            client.send_bytes(encode_request(*build_range_search(4)))
+        assert [client.read_reply() for client in clients] == [[120_000]] * len(clients)
+
+
+def test_charge_a_client_for_its_parsed_query(node: Node) -> None:
+    query = "|".join(f"w{number}" for number in range(10_000))
+    with RawClient(node.port) as client:
+        search = ("FT.SEARCH", "texts", query)
+        client.send_bytes(encode_request("WITHPOSITION", "MIN", 2**40, *search))
+        wait_until(
+            lambda: int(node.get_info("all")["client_buffer_bytes"]) > 10 * len(query),
+            "the charge of the waiting search",
+        )
+
+
+def test_evict_no_client_whose_parsed_query_must_wait(node: Node) -> None:
+    query = "@text0:(" + "|".join(f"w{number}" for number in range(10_000)) + ")"
+    request = encode_request("WITHPOSITION", "MIN", 2**40, "FT.SEARCH", "texts", query)
+    with ExitStack() as stack:
+        clients = [stack.enter_context(RawClient(node.port)) for _ in range(40)]
+        for client in clients:
+            client.send_bytes(request + b"PING\r\n")
+        for client in clients:
+            assert isinstance(client.read_reply(), ErrorReply)
+            assert client.read_reply() == b"PONG"

@@ -22,6 +22,7 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicUsize, fence};
 use std::sync::{Arc, OnceLock};
 use vecgraft_distance::CodeLine;
+use vecgraft_memory::reply_budget::run_unmetered;
 use vecgraft_model::SlotIndex;
 
 /// Merging one link of a step takes about as long as this many lookups in it.
@@ -76,13 +77,15 @@ impl Drop for ByteCharge {
     }
 }
 
-/// Frees a long list without recursion.
+/// Frees a long list without recursion. The search that frees it was not charged for it.
 impl Drop for GraphVersion {
     fn drop(&mut self) {
         let mut step = self.next_step.take().flatten();
-        while let Some(mut version) = step.and_then(|step| Arc::into_inner(step.next_version)) {
-            step = version.next_step.take().flatten();
-        }
+        run_unmetered(move || {
+            while let Some(mut version) = step.and_then(|step| Arc::into_inner(step.next_version)) {
+                step = version.next_step.take().flatten();
+            }
+        });
     }
 }
 

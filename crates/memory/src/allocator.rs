@@ -1,10 +1,12 @@
-//! Returns the pages of a large block to the kernel as soon as it is freed, if memory is short.
+//! Counts the bytes of each thread for `read_meter`, and returns the pages of a large block to the kernel as
+//! soon as it is freed, if memory is short.
 //!
-//! The allocator keeps them for about a second, in which large requests and replies can free several
+//! The inner allocator keeps them for about a second, in which large requests and replies can free several
 //! times the clients' budget.
 #![allow(unsafe_code)]
 
 use crate::measure_free_memory;
+use crate::read_meter::{count_allocated_bytes, count_freed_bytes};
 use rustix::mm::{Advice, madvise};
 use std::alloc::{GlobalAlloc, Layout};
 
@@ -19,22 +21,12 @@ fn must_release(layout: Layout) -> bool {
     layout.size() >= MIN_BLOCK_BYTES && measure_free_memory() < MAX_FREE_BYTES
 }
 
-// SAFETY: every block comes from `Inner` and returns to it with the same layout.
-unsafe impl<Inner: GlobalAlloc> GlobalAlloc for ReleasingAllocator<Inner> {
+impl<Inner: GlobalAlloc> ReleasingAllocator<Inner> {
+    /// # Safety
+    ///
+    /// As for `GlobalAlloc::dealloc`.
     #[inline]
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: the caller's guarantees are those that `Inner` needs.
-        unsafe { self.0.alloc(layout) }
-    }
-
-    #[inline]
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        // SAFETY: as in `alloc`.
-        unsafe { self.0.alloc_zeroed(layout) }
-    }
-
-    #[inline]
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+    unsafe fn release_block(&self, block: *mut u8, layout: Layout) {
         if must_release(layout) {
             let page_bytes = rustix::param::page_size();
             let offset = block.align_offset(page_bytes);
@@ -43,12 +35,38 @@ unsafe impl<Inner: GlobalAlloc> GlobalAlloc for ReleasingAllocator<Inner> {
             // After an error they are only returned later.
             let _ = unsafe { madvise(block.add(offset).cast(), length, Advice::LinuxDontNeed) };
         }
-        // SAFETY: as in `alloc`.
+        // SAFETY: the caller's guarantees are those that `Inner` needs.
         unsafe { self.0.dealloc(block, layout) }
+    }
+}
+
+// SAFETY: every block comes from `Inner` and returns to it with the same layout.
+unsafe impl<Inner: GlobalAlloc> GlobalAlloc for ReleasingAllocator<Inner> {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count_allocated_bytes(layout.size());
+        // SAFETY: the caller's guarantees are those that `Inner` needs.
+        unsafe { self.0.alloc(layout) }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        count_allocated_bytes(layout.size());
+        // SAFETY: as in `alloc`.
+        unsafe { self.0.alloc_zeroed(layout) }
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        count_freed_bytes(layout.size());
+        // SAFETY: as in `alloc`.
+        unsafe { self.release_block(block, layout) }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        count_freed_bytes(layout.size());
+        count_allocated_bytes(new_size);
         // The allocator keeps a block in place unless it loses half of its size.
         if (layout.size() / 2..=layout.size()).contains(&new_size) || !must_release(layout) {
             // SAFETY: as in `alloc`.
@@ -57,10 +75,12 @@ unsafe impl<Inner: GlobalAlloc> GlobalAlloc for ReleasingAllocator<Inner> {
         // SAFETY: the caller guarantees that `new_size` gives a valid layout. The new block is
         // distinct from the old one, and both hold the copied bytes.
         unsafe {
-            let new_block = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+            let new_block = self
+                .0
+                .alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
             if !new_block.is_null() {
                 new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
-                self.dealloc(block, layout);
+                self.release_block(block, layout);
             }
             new_block
         }

@@ -1,12 +1,14 @@
 //! Tables of fixed-size rows that grow without copying and are read without locks.
 //!
-//! This crate knows nothing of what the rows hold. It also measures the memory of the process.
+//! This crate knows nothing of what the rows hold. It also measures the memory of the process, and bounds that of reads.
 
 mod allocator;
 mod atomic_table;
 mod buffer;
 mod huge_pages;
 mod process;
+mod read_meter;
+pub mod reply_budget;
 mod reservation;
 mod row_table;
 mod segment;

@@ -5,12 +5,14 @@
 
 use crate::CommandError;
 use std::any::Any;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 thread_local! {
     static IS_CANCELLED: RefCell<Option<Arc<AtomicBool>>> = const { RefCell::new(None) };
+    /// The allocator sets it when the read exceeds its budget.
+    static HAS_MEMORY_SHORTAGE: Cell<bool> = const { Cell::new(false) };
     static SCHEDULER: RefCell<Option<Box<dyn ReadScheduler>>> = const { RefCell::new(None) };
 }
 
@@ -73,9 +75,21 @@ impl Drop for CancellationGuard {
     }
 }
 
+/// A shortage cancels the read on this thread. Returns the former value.
+#[inline]
+pub fn replace_memory_shortage(has_shortage: bool) -> bool {
+    HAS_MEMORY_SHORTAGE.replace(has_shortage)
+}
+
+#[inline]
+pub fn has_memory_shortage() -> bool {
+    HAS_MEMORY_SHORTAGE.get()
+}
+
 #[inline]
 pub fn is_cancelled() -> bool {
-    IS_CANCELLED.with_borrow(|flag| flag.as_ref().is_some_and(|flag| flag.load(Relaxed)))
+    has_memory_shortage()
+        || IS_CANCELLED.with_borrow(|flag| flag.as_ref().is_some_and(|flag| flag.load(Relaxed)))
 }
 
 /// Returns whether the read on this thread should release its locks and call [`check_cancellation`].
@@ -92,7 +106,7 @@ pub fn is_scheduling_due() -> bool {
 /// caller must hold no lock and no borrow of a thread-local value.
 #[inline]
 pub fn check_cancellation() -> Result<(), CommandError> {
-    if is_scheduling_due() {
+    if is_scheduling_due() && !has_memory_shortage() {
         call_scheduler();
     }
     match is_cancelled() {

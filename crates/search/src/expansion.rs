@@ -9,7 +9,6 @@ use vecgraft_model::IndexDefinition;
 use vecgraft_state::Store;
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::pin::{ReadError, UndoReader};
-use vecgraft_state::reply_budget::ReplyCharge;
 
 /// `catalog` is that of `undo`'s position.
 pub(crate) fn fill_expansions(
@@ -21,10 +20,7 @@ pub(crate) fn fill_expansions(
     expansions: &mut Expansions,
 ) -> Result<(), ReadError> {
     let layout = plan.text_layout;
-    let (mut changes, mut charge) = (
-        RowChanges::with_layout(plan, layout),
-        ReplyCharge::default(),
-    );
+    let mut changes = RowChanges::with_layout(plan, layout);
     let mut add_segments = || -> Result<(), Interruption> {
         let mut partitions = Partitions::open_text_readers(store, plan)?;
         for segment_id in partitions.list_segments() {
@@ -32,7 +28,7 @@ pub(crate) fn fill_expansions(
             changes.read_partition(undo, catalog, segment_id.partition_index, |changes| {
                 expansions.add_segment(reader, segment_id.segment_index, definition, changes);
             })?;
-            charge.grow_to(expansions.count_bytes()?)?;
+            expansions.count_bytes()?;
         }
         partitions.finish_reads()
     };

@@ -9,7 +9,7 @@ use vecgraft_filter::parse_field_key;
 use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::document::Document;
 use vecgraft_state::pin::ReadError;
-use vecgraft_state::reply_budget::ReplyCharge;
+use vecgraft_state::reply_budget::{check_read_memory, reserve_read_bytes};
 
 #[derive(Clone, Copy)]
 pub(crate) enum SortColumn {
@@ -106,15 +106,6 @@ pub(crate) struct SortKey<'a> {
 }
 
 impl SortKey<'_> {
-    /// Returns the memory of an owned copy, and of the hit beside it.
-    pub fn count_bytes(&self) -> usize {
-        let value_bytes = match &self.value {
-            SortValue::Text(text) => text.bytes.len(),
-            SortValue::Integer(_) | SortValue::Missing => 0,
-        };
-        size_of::<(Self, Hit)>() + self.key.len() + value_bytes
-    }
-
     pub fn into_owned(self) -> SortKey<'static> {
         let value = match self.value {
             SortValue::Integer(integer) => SortValue::Integer(integer),
@@ -206,16 +197,14 @@ impl Search<'_> {
         hit_count: usize,
     ) -> Result<(), ReadError> {
         let (hits, sort_plan) = (&mut self.context.hits[..hit_count], self.plan.sort_plan);
+        reserve_read_bytes(hits.len() * size_of::<(SortKey, Hit)>())?;
         let mut ranked_hits = Vec::with_capacity(hits.len());
-        let (mut charge, mut byte_count) = (ReplyCharge::default(), 0);
         let get_id = |hit: &Hit| hit.document_id;
         (self.undo).visit_documents(self.store, hits, get_id, |index, document, _| {
             let document = document.expect("a hit's document must exist");
             let key = compute_sort_key(sort_plan, self.index, hits[index], &self.ranges, document);
-            byte_count += key.count_bytes();
-            charge.grow_to(byte_count)?;
             ranked_hits.push((key.into_owned(), hits[index]));
-            Ok(())
+            Ok(check_read_memory()?)
         })?;
         let compare = |left: &(SortKey, Hit), right: &(SortKey, Hit)| left.0.cmp(&right.0);
         if offset < hit_count {
@@ -253,13 +242,12 @@ impl Search<'_> {
         );
         keys.clear();
         keyed_hits.clear();
-        let mut charge = ReplyCharge::default();
         let get_id = |hit: &Hit| hit.document_id;
         (self.undo).visit_documents(self.store, hits, get_id, |index, document, _| {
             let start = keys.len();
             keys.extend_from_slice(document.expect("a hit's document must exist").get_key());
             keyed_hits.push((start..keys.len(), hits[index]));
-            Ok(charge.grow_to(keys.len() + size_of_val(&keyed_hits[..]))?)
+            Ok(check_read_memory()?)
         })?;
         keyed_hits.sort_unstable_by_key(|(key_bytes, _)| &keys[key_bytes.clone()]);
         (hits.iter_mut().zip(keyed_hits)).for_each(|(hit, (_, keyed_hit))| *hit = *keyed_hit);

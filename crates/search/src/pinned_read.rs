@@ -21,7 +21,7 @@ use vecgraft_state::payload::PayloadSelection;
 use vecgraft_state::pin::{Pin, ReadError, UndoReader};
 use vecgraft_state::pinned_index::PinnedIndex;
 use vecgraft_state::read::{ReadSource, Reader};
-use vecgraft_state::reply_budget::ReplyCharge;
+use vecgraft_state::reply_budget::reserve_read_bytes;
 use vecgraft_state::store::State;
 use vecgraft_vectors::AlignedBuffer;
 
@@ -354,8 +354,7 @@ impl ReadSource for PinnedSource<'_> {
             bytes = (self.pin.undo).expand_document(self.store, hash, selection, charge_copy)?;
         }
         let document = Document::from_valid_bytes(&bytes);
-        let mut charge = ReplyCharge::default();
-        charge.grow_to(estimate_list_bytes(document))?;
+        reserve_read_bytes(estimate_list_bytes(document))?;
         let mut hash = DecodedDocument::decode_document(document);
         for field in &mut hash.fields {
             if field.value.is_none() && needs_value(field.name) {

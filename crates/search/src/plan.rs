@@ -17,7 +17,7 @@ use vecgraft_state::catalog::{Catalog, IndexEntry, IndexId};
 use vecgraft_state::effort::EffortModel;
 use vecgraft_state::pin::{ReadError, UndoReader};
 use vecgraft_state::pinned_index::{PinnedIndex, PinnedTable};
-use vecgraft_state::reply_budget::ReplyCharge;
+use vecgraft_state::reply_budget::reserve_read_bytes;
 use vecgraft_state::store::{State, Store};
 use vecgraft_state::table::Table;
 use vecgraft_state::value_check::check_vector;
@@ -63,8 +63,6 @@ pub(crate) struct SearchPlan {
     pub node_filter: Option<Arc<FilterIndex>>,
     /// By stripe group, from the first use on.
     slot_filters: OnceLock<Vec<Option<Arc<FilterIndex>>>>,
-    /// For `filter`.
-    charge: ReplyCharge,
 }
 
 impl SearchPlan {
@@ -78,7 +76,6 @@ impl SearchPlan {
         request: &SearchRequest,
     ) -> Result<Self, ReadError> {
         let definition = &*index.definition;
-        let mut charge = ReplyCharge::default();
         let is_ranked = request.is_ranked(definition);
         let is_scored = is_ranked || has_score_output(request);
         if request.scoring.function == ScoreFunction::Bm25Normalized
@@ -91,7 +88,7 @@ impl SearchPlan {
             )));
         }
         let filter_bytes = CompiledFilter::estimate_bytes(&request.filter, definition, is_scored);
-        charge.grow_to(filter_bytes)?;
+        reserve_read_bytes(filter_bytes)?;
         let mut expansions = Expansions::default();
         let filter = CompiledFilter::compile_expanded(
             &request.filter,
@@ -172,7 +169,6 @@ impl SearchPlan {
             is_ranked,
             node_filter,
             slot_filters: OnceLock::new(),
-            charge,
         };
         plan.check_score_aliases(definition)?;
         plan.sort_plan = plan.bind_sort_order(request, definition)?;
@@ -182,7 +178,7 @@ impl SearchPlan {
         if expansions.has_terms() {
             let guard_bytes =
                 usize::from(is_scored) * expansions.count_guard_bytes(&request.filter);
-            (plan.charge).grow_to(2 * filter_bytes + expansions.count_bytes()? + guard_bytes)?;
+            reserve_read_bytes(filter_bytes + expansions.count_bytes()? + guard_bytes)?;
             plan.filter = CompiledFilter::compile_expanded(
                 &request.filter,
                 definition,

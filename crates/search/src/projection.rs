@@ -12,14 +12,16 @@ use vecgraft_model::{
 use vecgraft_state::document::FieldValue;
 use vecgraft_state::payload::PayloadSelection;
 use vecgraft_state::pin::ReadError;
-use vecgraft_state::reply_budget::ReplyCharge;
+use vecgraft_state::reply_budget::{check_read_memory, try_reserve_read_bytes};
 use vecgraft_state::store::State;
 use vecgraft_state::table::Table;
 
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 /// From this size on, the whole page's size is extrapolated and reserved. A buffer that doubles
-/// leaves as much garbage, which the allocator keeps resident for a second and no budget counts.
+/// can take twice the memory that it needs.
 const SAMPLE_BYTES: usize = 256 << 10;
+/// The first hits can be the largest, so one reservation is at most this multiple of their size.
+const MAX_GROWTH_FACTOR: usize = 8;
 
 /// Vectors of one table, which are read into the response after the publish lock is released.
 struct DeferredVectors {
@@ -49,7 +51,6 @@ struct Column<'a> {
 struct HitWriter<'a> {
     response: &'a mut SearchResponse,
     deferred_reads: SmallVec<[DeferredVectors; 1]>,
-    charge: ReplyCharge,
 }
 
 impl Search<'_> {
@@ -78,9 +79,8 @@ impl Search<'_> {
         let mut writer = HitWriter {
             response,
             deferred_reads: SmallVec::new(),
-            charge: ReplyCharge::default(),
         };
-        let mut has_reserved = false;
+        let mut reserved_bytes = SAMPLE_BYTES;
         let (hits, get_id) = (&context.hits[page], |hit: &Hit| hit.document_id);
         let mut unindexed_names = SmallVec::<[&[u8]; 8]>::new();
         for column in &columns {
@@ -139,9 +139,14 @@ impl Search<'_> {
                     }
                 }
                 let byte_count = writer.response.get_byte_count();
-                if byte_count > SAMPLE_BYTES && !std::mem::replace(&mut has_reserved, true) {
-                    let expected_bytes = byte_count / (index + 1) * hits.len() / 8 * 9;
-                    (writer.response).reserve_bytes(expected_bytes.min(MAX_RESPONSE_BYTES));
+                if byte_count + byte_count / 16 > reserved_bytes && index + 1 < hits.len() {
+                    let expected_bytes = (byte_count / (index + 1) * hits.len() / 8 * 9)
+                        .min(MAX_GROWTH_FACTOR * byte_count);
+                    reserved_bytes = match try_reserve_read_bytes(expected_bytes - byte_count) {
+                        true => expected_bytes,
+                        false => byte_count + byte_count / 4,
+                    };
+                    writer.response.reserve_bytes(reserved_bytes);
                 }
                 Ok(writer.check_byte_count()?)
             },
@@ -275,6 +280,6 @@ impl HitWriter<'_> {
                 "the reply exceeds {MAX_RESPONSE_BYTES} bytes: lower LIMIT or list fewer fields in RETURN"
             )));
         }
-        self.charge.grow_to(self.response.get_memory_bytes())
+        check_read_memory()
     }
 }

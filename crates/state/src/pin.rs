@@ -8,7 +8,7 @@ use crate::catalog::Catalog;
 use crate::document::{Document, VectorReference};
 use crate::holders::{AbsentVectors, VectorVersion};
 use crate::keyspace::{DocumentId, PREFETCH_GROUP_SIZE, RowChange, SlotAddress};
-use crate::reply_budget::ReplyCharge;
+use crate::reply_budget::{get_reply_budget, reserve_read_bytes, try_reserve_read_bytes};
 use crate::store::{State, Store};
 use crate::table::Table;
 use crate::undo_log::{OldVector, Version};
@@ -30,6 +30,10 @@ const MAX_BYTES_PER_LOCK: usize = 128 << 10;
 const DOCUMENT_VISIT_BYTES: usize = 64;
 /// What a read allocates for each change since its position: in its maps, and in a search's lists.
 const CHANGE_BYTES: usize = 96;
+/// A read that lacks this much for its changes needs a newer position, and not a larger share of the budget.
+const MIN_RESERVED_CHANGE_BYTES: usize = 1 << 20;
+/// A read keeps vectors from the disk up to the budget of reads divided by this.
+const CACHE_BUDGET_DIVISOR: usize = 32;
 
 /// Why a read has no answer at its position.
 #[derive(Debug)]
@@ -83,11 +87,11 @@ impl State {
             later_versions: Vec::new(),
             has_newest_vectors: false,
             changes: HashMap::new(),
-            charge: ReplyCharge::default(),
             old_ids: HashTable::new(),
             keyed_step_count: 0,
             vectors: HashMap::new(),
-            remaining_cache_bytes: self.undo_log.get_byte_limit(),
+            remaining_cache_bytes: (self.undo_log.get_byte_limit())
+                .min(get_reply_budget() / CACHE_BUDGET_DIVISOR),
         }
     }
 }
@@ -133,8 +137,6 @@ pub struct UndoReader {
     has_newest_vectors: bool,
     /// The first change of each document id.
     changes: HashMap<DocumentId, ChangeAddress>,
-    /// For `changes` and what is derived from them. Each thread can have a copy.
-    charge: ReplyCharge,
     /// The hashes of the changed keys and the ids that they had, for the first `keyed_step_count` steps.
     old_ids: HashTable<(u64, DocumentId)>,
     keyed_step_count: usize,
@@ -181,8 +183,14 @@ impl UndoReader {
                 return Ok(());
             };
             let next_version = &step.as_ref().ok_or(ReadError::PinLost)?.next_version;
-            let change_count = self.changes.len() + next_version.changed_ids.len();
-            (self.charge.grow_to(change_count * CHANGE_BYTES)).map_err(|_| ReadError::PinLost)?;
+            let byte_count = (self.changes.len() + next_version.changed_ids.len()) * CHANGE_BYTES;
+            if byte_count >= MIN_RESERVED_CHANGE_BYTES
+                && !try_reserve_read_bytes(
+                    byte_count.saturating_sub(self.changes.allocation_size()),
+                )
+            {
+                return Err(ReadError::PinLost);
+            }
             self.changes.reserve(next_version.changed_ids.len());
             for (change_index, &document_id) in next_version.changed_ids.iter().enumerate() {
                 (self.changes.entry(document_id)).or_insert((step_index, change_index));
@@ -316,7 +324,7 @@ impl UndoReader {
         get_id: impl Fn(&Item) -> DocumentId,
         mut visit: impl FnMut(usize, Document),
     ) -> Result<(), ReadError> {
-        let (mut copy, mut charge) = (Vec::new(), ReplyCharge::default());
+        let mut copy = Vec::new();
         for (index, item) in items.iter().enumerate() {
             check_cancellation()?;
             // The undo log keeps a changed document, so it needs neither the lock nor a copy.
@@ -331,7 +339,7 @@ impl UndoReader {
             let Some(document) = self.get_document(&state, get_id(item)) else {
                 continue;
             };
-            charge.grow_to(document.get_bytes().len())?;
+            reserve_read_bytes(document.get_bytes().len())?;
             document.get_bytes().clone_into(&mut copy);
             drop(state);
             visit(index, Document::from_valid_bytes(&copy));

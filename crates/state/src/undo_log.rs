@@ -8,6 +8,7 @@
 use crate::document::{Document, VectorReference};
 use crate::keyspace::{DocumentId, FilterId, Keyspace, NetChange, RowChange, list_node_rows};
 use crate::replay::{Entry, get_checked_table, map_tasks};
+use crate::reply_budget::run_unmetered;
 use crate::table::Table;
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -126,13 +127,17 @@ impl OldDocuments {
     }
 }
 
-/// Frees a long list without recursion.
+/// Frees a long list without recursion. The read that frees it was not charged for it.
 impl Drop for Version {
     fn drop(&mut self) {
         let mut step = self.next_step.take().flatten();
-        while let Some(mut version) = step.and_then(|step| Arc::into_inner(step.next_version)) {
-            step = version.next_step.take().flatten();
-        }
+        run_unmetered(move || {
+            self.changed_ids = Vec::new();
+            (self.unlinked_ids, self.overwritten_vectors) = Default::default();
+            while let Some(mut version) = step.and_then(|step| Arc::into_inner(step.next_version)) {
+                step = version.next_step.take().flatten();
+            }
+        });
     }
 }
 

@@ -19,7 +19,8 @@ pub use vecgraft_state::query_sampler::QuerySample;
 pub use vecgraft_state::read::get_unix_ms;
 pub use vecgraft_state::record::{MAX_PATCHED_DOCUMENT_BYTES, Record, compute_record_hash};
 pub use vecgraft_state::reply_budget::{
-    ReplyCharge, RetainedCharge, is_reply_budget_contended, set_reply_budget,
+    BudgetWaiter, ReadMeter, ReplyCharge, RetainedCharge, Shortage, get_reply_budget,
+    is_reply_budget_contended, measure_held_bytes, set_reply_budget,
 };
 pub use vecgraft_state::usage::MAX_OVERSHOOT_BYTES;
 pub use vecgraft_state::{

@@ -1,65 +1,26 @@
 //! Compares what the allocator hands out with what writes are charged and what the store counts.
 //!
 //! The allocator is global, so these tests have a binary of their own and run one at a time.
-#![allow(unsafe_code)]
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use vecgraft_model::*;
 use vecgraft_store::*;
 
 #[allow(dead_code, unused_imports)]
 #[path = "../src/tests/fixture.rs"]
 mod fixture;
+mod heap;
 
 use fixture::{Primary, create_definition, create_options, encode_vector, to_bytes};
+use heap::{MEASUREMENT_LOCK, measure_heap};
 
 const SHARD_COUNTS: [u32; 3] = [4, 48, 256];
 /// What a record may add beyond its charge: the steps in which the buffers of a few stripes grow.
 const STEP_BYTES: usize = 128 << 10;
 /// The heap bytes of a store that it does not count: its catalog, and the empty parts of 256 stripes.
 const UNCOUNTED_BYTES: usize = 2 << 20;
-
-static HEAP_BYTES: AtomicUsize = AtomicUsize::new(0);
-static PEAK_BYTES: AtomicUsize = AtomicUsize::new(0);
-static MEASUREMENT_LOCK: Mutex<()> = Mutex::new(());
-
-struct CountingAllocator;
-
-// SAFETY: every block comes from `System` and returns to it with the same layout.
-unsafe impl GlobalAlloc for CountingAllocator {
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let byte_count = layout.size().next_multiple_of(8);
-        PEAK_BYTES.fetch_max(
-            HEAP_BYTES.fetch_add(byte_count, Relaxed) + byte_count,
-            Relaxed,
-        );
-        // SAFETY: the caller's guarantees are those that `System` needs.
-        unsafe { System.alloc(layout) }
-    }
-
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        HEAP_BYTES.fetch_sub(layout.size().next_multiple_of(8), Relaxed);
-        // SAFETY: as in `alloc`.
-        unsafe { System.dealloc(block, layout) }
-    }
-}
-
-#[global_allocator]
-static ALLOCATOR: CountingAllocator = CountingAllocator;
-
-/// Returns the result of `run`, and the heap bytes that it has added at its end and at its peak.
-fn measure_heap<Output>(run: impl FnOnce() -> Output) -> (Output, isize, usize) {
-    let old_bytes = HEAP_BYTES.load(Relaxed);
-    PEAK_BYTES.store(old_bytes, Relaxed);
-    let output = run();
-    let added_bytes = HEAP_BYTES.load(Relaxed) as isize - old_bytes as isize;
-    (output, added_bytes, PEAK_BYTES.load(Relaxed) - old_bytes)
-}
 
 #[derive(Clone, Debug)]
 struct Workload {

@@ -24,9 +24,13 @@ fn charge_each_read_for_the_changes_since_its_position() {
     primary.feed_follower(&follower);
     let [first_read, second_read] = reads;
     set_reply_budget(16 << 20);
-    let result = first_read.execute_commands(commands).unwrap();
+    let execute_read = |read: PinnedSource| {
+        let result = ReadMeter::default().run_read(|| read.execute_commands(commands));
+        result.unwrap().0
+    };
+    let result = execute_read(first_read).unwrap();
     assert_eq!(result.replies, [Reply::Integer(1)]);
     set_reply_budget(1 << 20);
-    let result = second_read.execute_commands(commands);
+    let result = execute_read(second_read);
     assert!(matches!(result, Err(ReadError::PinLost)));
 }

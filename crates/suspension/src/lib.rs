@@ -13,6 +13,7 @@ use std::io;
 use std::pin::pin;
 use std::ptr::NonNull;
 use std::task::{Context, Poll, Waker};
+use vecgraft_memory::reply_budget::run_unmetered;
 use vecgraft_model::cancellation::suspend_read;
 
 /// That of a thread. Only the pages that a job touches take memory.
@@ -132,7 +133,7 @@ impl RunningJob {
         // SAFETY: By the module's invariant, this code runs on the stack of the job that owns
         // `yielder`, which lives until that job's function returns.
         let yielder = unsafe { self.yielder.as_ref() };
-        self.waker = suspend_read(|| yielder.suspend(suspension));
+        self.waker = run_unmetered(|| suspend_read(|| yielder.suspend(suspension)));
     }
 }
 

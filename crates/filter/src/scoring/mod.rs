@@ -40,14 +40,6 @@ struct Frequency {
     is_match: bool,
 }
 
-/// What the TEXT values of one document have.
-struct DocumentWords {
-    /// By term index.
-    frequencies: SmallVec<[Frequency; 8]>,
-    /// One for each TEXT field.
-    lengths: SmallVec<[u16; 4]>,
-}
-
 struct Statistics {
     document_count: u64,
     total_length: u128,
@@ -174,11 +166,13 @@ impl Scorer {
         }
     }
 
-    fn count_words(&self, document: &impl DocumentFields) -> DocumentWords {
-        let mut frequencies = SmallVec::from_iter(self.query.terms.iter().map(|term| Frequency {
-            count: term.sources.is_empty().into(),
-            is_match: term.sources.is_empty(),
-        }));
+    /// Calls `visit(term_index, weight, is_searched)` for each occurrence of a term's word. Returns the length
+    /// of each TEXT field.
+    fn visit_occurrences(
+        &self,
+        document: &impl DocumentFields,
+        mut visit: impl FnMut(usize, u64, bool),
+    ) -> SmallVec<[u16; 4]> {
         let get_source = |&index: &u32| &self.query.sources[index as usize];
         let mut lengths = SmallVec::new();
         for field_index in list_text_fields(&self.definition) {
@@ -194,18 +188,11 @@ impl Scorer {
                     .filter(|source| {
                         source.field_index == field_index && *source.word.bytes == *word
                     });
-                for source in sources {
-                    let frequency: &mut Frequency = &mut frequencies[source.term_index];
-                    frequency.count += weight;
-                    frequency.is_match |= source.is_searched;
-                }
+                sources.for_each(|source| visit(source.term_index, weight, source.is_searched));
             });
             lengths.push(word_count.min(MAX_LENGTH) as u16);
         }
-        DocumentWords {
-            frequencies,
-            lengths,
-        }
+        lengths
     }
 
     fn matches_document(&self, predicate: &Predicate, document: &impl DocumentFields) -> bool {
@@ -214,10 +201,18 @@ impl Scorer {
 
     /// `document` must match the query.
     pub fn score_document(&self, document: &impl DocumentFields) -> f64 {
-        let words = self.count_words(document);
+        let terms = self.query.terms.iter();
+        let mut frequencies = SmallVec::<[_; 8]>::from_iter(terms.map(|term| Frequency {
+            count: term.sources.is_empty().into(),
+            is_match: term.sources.is_empty(),
+        }));
+        let lengths = self.visit_occurrences(document, |term_index, weight, is_searched| {
+            frequencies[term_index].count += weight;
+            frequencies[term_index].is_match |= is_searched;
+        });
         let weigh_length =
             |(field_index, length)| self.get_field_weight(field_index) * u64::from(length);
-        let length = (list_text_fields(&self.definition).zip(words.lengths)).map(weigh_length);
+        let length = (list_text_fields(&self.definition).zip(lengths)).map(weigh_length);
         let norm = self.compute_norm(match self.function {
             ScoreFunction::TfIdf => self.find_max_frequency(|identifier| {
                 document.get_value(identifier).unwrap_or_default().into()
@@ -227,7 +222,7 @@ impl Scorer {
         let mut guard_results = SmallVec::<[_; 8]>::from_elem(None, self.query.guards.len());
         let mut score = self.base_score;
         for (term_index, term) in self.query.terms.iter().enumerate() {
-            let frequency = words.frequencies[term_index];
+            let frequency = frequencies[term_index];
             let matches_guard = |&index: &usize| {
                 *guard_results[index].get_or_insert_with(|| {
                     self.matches_document(&self.query.guards[index], document)

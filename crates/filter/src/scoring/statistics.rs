@@ -3,7 +3,7 @@
 //! As in `counts`, the share of a changed row is left out, and that of its old document is added.
 
 use super::terms::ScoredTerm;
-use super::{DocumentWords, Scorer, Statistics};
+use super::{Scorer, Statistics};
 use crate::counts::ChangedRows;
 use crate::evaluation::select_rows;
 use crate::reader::{IndexReader, open_segment};
@@ -24,9 +24,20 @@ struct ExcludedRows<'a, Changes> {
     expired_rows: RoaringBitmap,
     /// The changed and the expired rows, ascending.
     rows: Vec<u32>,
-    changed_count: u64,
-    /// For each changed row, unless it had no document or an expired one.
-    old_documents: HashMap<u32, Option<DocumentWords>>,
+    changed_rows: RoaringBitmap,
+    /// Those of `changed_rows` that `old_sums` lacks.
+    unsummed_rows: RoaringBitmap,
+    old_sums: OldSums,
+}
+
+/// Over the documents that changed rows had, except the expired ones.
+#[derive(Default)]
+struct OldSums {
+    document_count: u64,
+    /// One for each TEXT field, if there is a document.
+    lengths: Vec<u64>,
+    /// By term index, the documents that have the term, and the row of the last one.
+    matches: HashMap<usize, (u64, Option<u32>)>,
 }
 
 impl<Changes: ChangedRows> ExcludedRows<'_, Changes> {
@@ -37,11 +48,13 @@ impl<Changes: ChangedRows> ExcludedRows<'_, Changes> {
             get_segment_rows(self.segment_index),
         );
         let changed_count = changed_rows.range_cardinality(segment_rows.clone());
-        if std::mem::replace(&mut self.changed_count, changed_count) != changed_count {
+        if self.changed_rows.len() != changed_count {
             self.rows = Vec::from_iter(&self.expired_rows);
             for row in changed_rows.range(segment_rows) {
                 self.rows.push(row);
-                self.old_documents.entry(row).or_default();
+                if self.changed_rows.insert(row) {
+                    self.unsummed_rows.insert(row);
+                }
             }
             self.rows.sort();
             self.rows.dedup();
@@ -49,22 +62,28 @@ impl<Changes: ChangedRows> ExcludedRows<'_, Changes> {
         &self.rows
     }
 
-    /// Adds up `count` over the old documents of the last `list_rows`. Call it without a lock.
-    fn sum_old_documents(&mut self, count: impl Fn(&DocumentWords) -> u64) -> u64 {
-        let mut sum = 0;
-        for (&row, words) in &mut self.old_documents {
-            if words.is_none() {
-                let is_expired = |document: &_| {
-                    (self.scorer.expiry_condition.iter())
-                        .any(|condition| self.scorer.matches_document(condition, document))
-                };
-                *words = (self.changes.find_old_document(row))
-                    .filter(|document| !is_expired(document))
-                    .map(|document| self.scorer.count_words(&document));
-            }
-            sum += words.as_ref().map_or(0, &count);
+    /// Returns the sums over the old documents of the last `list_rows`. Call it without a lock.
+    fn sum_old_documents(&mut self) -> &OldSums {
+        let (scorer, sums) = (self.scorer, &mut self.old_sums);
+        let is_expired = |document: &_| {
+            (scorer.expiry_condition.iter())
+                .any(|condition| scorer.matches_document(condition, document))
+        };
+        for row in &std::mem::take(&mut self.unsummed_rows) {
+            let Some(document) =
+                (self.changes.find_old_document(row)).filter(|own| !is_expired(own))
+            else {
+                continue;
+            };
+            let lengths = scorer.visit_occurrences(&document, |term_index, _, _| {
+                let (count, last_row) = sums.matches.entry(term_index).or_insert((0, None));
+                *count += u64::from(last_row.replace(row) != Some(row));
+            });
+            sums.document_count += 1;
+            sums.lengths.resize(lengths.len(), 0);
+            (sums.lengths.iter_mut().zip(lengths)).for_each(|(sum, own)| *sum += u64::from(own));
         }
-        sum
+        sums
     }
 }
 
@@ -86,8 +105,9 @@ impl Scorer {
             segment_index,
             rows: Vec::from_iter(&expired_rows),
             expired_rows,
-            changed_count: 0,
-            old_documents: HashMap::new(),
+            changed_rows: RoaringBitmap::new(),
+            unsummed_rows: RoaringBitmap::new(),
+            old_sums: OldSums::default(),
         };
         // This call does most of the work of the later ones, without a lock.
         excluded.list_rows();
@@ -97,7 +117,7 @@ impl Scorer {
             statistics.document_count +=
                 members.len() - rows.filter(|&&row| members.contains(row)).count() as u64;
         }
-        statistics.document_count += excluded.sum_old_documents(|_| 1);
+        statistics.document_count += excluded.sum_old_documents().document_count;
         for (text_index, field_index) in list_text_fields(&self.definition).enumerate() {
             let mut length = 0;
             if let Some(segment) = open_segment(reader, segment_index) {
@@ -106,16 +126,22 @@ impl Scorer {
                 length = lengths.get_total_length()
                     - excluded.list_rows().iter().map(get_length).sum::<u64>();
             }
-            length += excluded.sum_old_documents(|words| words.lengths[text_index].into());
+            length += excluded
+                .sum_old_documents()
+                .lengths
+                .get(text_index)
+                .unwrap_or(&0);
             statistics.total_length +=
                 u128::from(length) * u128::from(self.get_field_weight(field_index));
         }
         for (term_index, term) in self.query.terms.iter().enumerate() {
-            statistics.match_counts[term_index] +=
-                self.count_term_rows(reader, term, &mut excluded)
-                    + excluded.sum_old_documents(|words| {
-                        (words.frequencies[term_index].count > 0).into()
-                    });
+            let count = self.count_term_rows(reader, term, &mut excluded);
+            let sums = excluded.sum_old_documents();
+            statistics.match_counts[term_index] += count
+                + match term.sources.is_empty() {
+                    true => sums.document_count,
+                    false => sums.matches.get(&term_index).map_or(0, |&(count, _)| count),
+                };
         }
         self.statistics = statistics;
     }

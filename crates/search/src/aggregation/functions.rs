@@ -164,9 +164,11 @@ fn take_substring(values: &[Value]) -> FunctionResult {
     let locate = |start: usize, value: &Value| {
         let offset = convert_to_number(value)? as isize;
         let origin = if offset < 0 { text.len() } else { start };
-        Ok(origin
-            .saturating_add_signed(offset)
-            .clamp(start, text.len()))
+        Ok::<_, CommandError>(
+            origin
+                .saturating_add_signed(offset)
+                .clamp(start, text.len()),
+        )
     };
     let start = locate(0, &values[1])?;
     let bounds = [start, locate(start, &values[2])?];

@@ -28,7 +28,6 @@ use vecgraft_state::Store;
 use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::pin::{Pin, ReadError};
 use vecgraft_state::pinned_index::PinnedIndex;
-use vecgraft_state::reply_budget::ReplyCharge;
 
 /// The first page of hits tells how many fit in `PAGE_BYTES`.
 const FIRST_PAGE_HIT_COUNT: usize = 1024;
@@ -91,7 +90,6 @@ fn run_pipeline(
     });
     loop {
         search_at_pin(store, pin, pinned_indexes, &search, context, hits)?;
-        let _charge = ReplyCharge::for_encoding(hits.get_memory_bytes())?;
         run.collect_hits(hits)?;
         search.offset += hits.get_hit_count();
         if !is_paged || search.offset >= end_rank.min(hits.total_count as usize) {

@@ -19,7 +19,7 @@ use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::document::Document;
 use vecgraft_state::pin::ReadError;
-use vecgraft_state::reply_budget::ReplyCharge;
+use vecgraft_state::reply_budget::{check_read_memory, reserve_read_bytes};
 
 /// The rows that are read in one hold of a column's lock.
 const BATCH_ROW_COUNT: usize = 4096;
@@ -55,7 +55,6 @@ pub(super) struct ColumnScan<'a, 'b> {
     computes_with_numbers: bool,
     group_finder: GroupFinder,
     row: Vec<Value>,
-    charge: ReplyCharge,
 }
 
 impl<'a, 'b> ColumnScan<'a, 'b> {
@@ -85,7 +84,6 @@ impl<'a, 'b> ColumnScan<'a, 'b> {
             counts_by_id: Vec::new(),
             computes_with_numbers: true,
             group_finder: GroupFinder::default(),
-            charge: ReplyCharge::default(),
         }
     }
 
@@ -99,7 +97,7 @@ impl<'a, 'b> ColumnScan<'a, 'b> {
         ] = &mut self.columns[..]
         {
             let value_count = cells.dictionary.entries.read().values.len();
-            self.charge.grow_to(value_count * size_of::<u64>())?;
+            reserve_read_bytes((value_count - self.counts_by_id.len()) * size_of::<u64>())?;
             self.counts_by_id.resize(value_count, 0);
             (cells.ids.iter()).for_each(|&id| self.counts_by_id[id as usize] += 1);
             return cells.uncached_values.drain(..).try_for_each(|value| {
@@ -292,11 +290,11 @@ impl MatchBatch<'_, '_> {
         let rows = self.rows;
         let indexes =
             Vec::from_iter((0..rows.len()).filter(|&index| cells.ids[index] == UNKNOWN_ID));
-        let (mut copies, mut charge) = (SearchResponse::default(), ReplyCharge::default());
+        let mut copies = SearchResponse::default();
         self.visit_documents(&indexes, |_, document| {
             copies.push_hit(&[]);
             (document.find_inline_value(identifier)).inspect(|value| copies.push_field(&[], value));
-            charge.grow_to(2 * copies.get_memory_bytes())
+            check_read_memory()
         })?;
         let mut entries = cells.dictionary.entries.write();
         for (copy_index, &index) in indexes.iter().enumerate() {

@@ -13,10 +13,10 @@ use vecgraft_state::Store;
 use vecgraft_state::keyspace::DocumentId;
 use vecgraft_state::pin::{Pin, ReadError};
 use vecgraft_state::pinned_index::PinnedIndex;
-use vecgraft_state::reply_budget::ReplyCharge;
+use vecgraft_state::reply_budget::reserve_read_bytes;
 
-/// A hit in its own result, in the fused one, in the map between them, and in three columns.
-const HIT_BYTES: usize = 192;
+/// A hit in its own result, in the fused one, and in the map between them.
+const HIT_BYTES: usize = 88;
 
 pub(crate) fn fuse_at_pin(
     store: &Store,
@@ -48,7 +48,6 @@ pub(crate) fn fuse_at_pin(
         response: SearchResponse::default(),
     };
     search_at_pin(store, pin, &[], &text_search, context, &mut fused_hits)?;
-    let _charge = ReplyCharge::for_encoding(fused_hits.response.get_memory_bytes())?;
     run.collect_hits(&fused_hits.response)?;
     Ok(HybridResponse {
         rows: run.finish_rows(pin.position)?,
@@ -189,8 +188,7 @@ impl Collector for FusedHits<'_> {
 
     fn collect_matches(&mut self, search: &mut Search, _: Proposal) -> Result<(), Interruption> {
         let scores = search.rank_matches(None, 0..search.request.limit)?;
-        let _charge =
-            ReplyCharge::for_encoding(HIT_BYTES * (scores.len() + self.vector_hits.len()))?;
+        reserve_read_bytes(HIT_BYTES * (scores.len() + self.vector_hits.len()))?;
         let document_ids = search.context.hits.iter().map(|hit| hit.document_id);
         let hits = self.fuse_results(&Vec::from_iter(document_ids.zip(scores)));
         search.context.hits.clear();

@@ -19,7 +19,7 @@ use vecgraft_model::ScoreFunction;
 use vecgraft_state::Store;
 use vecgraft_state::catalog::Catalog;
 use vecgraft_state::pin::UndoReader;
-use vecgraft_state::reply_budget::ReplyCharge;
+use vecgraft_state::reply_budget::reserve_read_bytes;
 
 /// Returns, in order, the segments that had a member at the position, and perhaps others.
 fn list_pinned_segments(
@@ -109,7 +109,7 @@ impl<'a> Search<'a> {
     fn score_hits(&mut self, page: Range<usize>) -> Result<Vec<f64>, Interruption> {
         /// A hit, its row twice, its index and its score.
         const HIT_BYTES: usize = 56;
-        let _charge = ReplyCharge::for_encoding(HIT_BYTES * page.len())?;
+        reserve_read_bytes(HIT_BYTES * page.len())?;
         let (scorer, hits) = (self.get_scorer(), self.context.hits[page].to_vec());
         let mut entries = Vec::from_iter(self.locate_hits(&hits)?.into_iter().zip(0_usize..));
         entries.sort_unstable_by_key(|(address, _)| (address.partition_index, address.row));

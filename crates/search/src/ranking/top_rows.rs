@@ -7,7 +7,7 @@
 use crate::view::{NODE_PARTITION_INDEX, RowAddress};
 use std::cmp::Reverse;
 use vecgraft_model::CommandError;
-use vecgraft_state::reply_budget::ReplyCharge;
+use vecgraft_state::reply_budget::check_read_memory;
 
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
@@ -29,7 +29,6 @@ pub(super) struct TopRows {
     last_entry: Option<Entry>,
     /// The number of entries that it left.
     kept_count: usize,
-    charge: ReplyCharge,
 }
 
 fn compute_rank(entry: &Entry, orders_ties_by_key: bool) -> Rank {
@@ -49,7 +48,6 @@ impl TopRows {
             entries: Vec::new(),
             last_entry: None,
             kept_count: 0,
-            charge: ReplyCharge::default(),
         }
     }
 
@@ -77,7 +75,7 @@ impl TopRows {
         entries: impl Iterator<Item = Entry>,
     ) -> Result<(), CommandError> {
         self.entries.extend(entries);
-        (self.charge).grow_to(self.entries.capacity() * size_of::<Entry>())?;
+        check_read_memory()?;
         // A discard takes linear time, so a long list must have grown by a fraction.
         if self.entries.len() >= self.hit_count
             && self.entries.len() > self.kept_count + self.kept_count / 16

@@ -8,7 +8,7 @@ use crate::{Hit, Interruption, Search};
 use smallvec::SmallVec;
 use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::keyspace::DocumentId;
-use vecgraft_state::reply_budget::ReplyCharge;
+use vecgraft_state::reply_budget::check_read_memory;
 
 /// Late matches are discarded once they are `hit_count` divided by this, in constant time for each.
 const SPARE_DIVISOR: usize = 4;
@@ -22,8 +22,6 @@ pub(super) struct ShortlistBuilder<'a> {
     /// Unsorted. If `is_full`, the last of the first `hit_count` is the latest.
     first_matches: Vec<(SortKey<'static>, DocumentId)>,
     is_full: bool,
-    byte_count: usize,
-    charge: ReplyCharge,
 }
 
 fn create_hit(document_id: DocumentId) -> Hit {
@@ -47,8 +45,6 @@ impl<'a> ShortlistBuilder<'a> {
             last_value,
             first_matches: Vec::new(),
             is_full: false,
-            byte_count: 0,
-            charge: ReplyCharge::default(),
         }
     }
 
@@ -63,10 +59,7 @@ impl<'a> ShortlistBuilder<'a> {
         if let Some(last_index) = kept_count.checked_sub(1) {
             self.first_matches.select_nth_unstable(last_index);
         }
-        let late_matches = self.first_matches.drain(kept_count..);
-        self.byte_count -= late_matches
-            .map(|(key, _)| key.count_bytes())
-            .sum::<usize>();
+        self.first_matches.truncate(self.hit_count);
         self.is_full = kept_count == self.hit_count;
     }
 
@@ -104,8 +97,7 @@ impl<'a> ShortlistBuilder<'a> {
             {
                 continue;
             }
-            self.byte_count += key.count_bytes();
-            self.charge.grow_to(self.byte_count)?;
+            check_read_memory()?;
             self.first_matches.push((key.into_owned(), document_id));
         }
         drop(state);

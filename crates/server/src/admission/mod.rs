@@ -12,6 +12,7 @@ mod cost_class;
 mod deadline;
 mod load;
 mod loop_turn;
+mod memory_queue;
 mod overload;
 mod pool;
 mod queue;

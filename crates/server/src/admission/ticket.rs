@@ -1,6 +1,7 @@
 //! Admits reads, and counts those that are unanswered.
 
 use super::deadline::Deadline;
+use super::memory_queue::MemoryQueue;
 use super::overload::BacklogSample;
 use super::queue::{ReadQueue, Turn};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -77,6 +78,7 @@ struct LoopCounters {
 
 pub struct Admission {
     event_loops: Vec<LoopState>,
+    pub(super) memory_queue: MemoryQueue,
     is_overloaded: AtomicBool,
     /// The bits of the fields of `ReadLoad`.
     load_bits: [AtomicU32; 2],
@@ -103,6 +105,7 @@ impl Admission {
         };
         Self {
             event_loops: (0..loop_count).map(create_state).collect(),
+            memory_queue: MemoryQueue::new(),
             is_overloaded: AtomicBool::new(false),
             load_bits: Default::default(),
         }

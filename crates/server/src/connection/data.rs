@@ -1,14 +1,41 @@
 //! Hands reads and writes to the backend.
 
-use super::Connection;
+use super::{Connection, estimate_command_bytes};
 use crate::backend::Backend;
 use crate::reply_shape::ReplyShape;
-use crate::requester::{CloseReason, EncodedCommands, ReadRequest, WriteRequest};
+use crate::requester::{CloseReason, EncodedCommands, ReadRequest, Requester, WriteRequest};
 use crate::write_order::WriteScope;
 use bytes::Bytes;
-use vecgraft_model::{DataCommand, Position, ReadCommand, Transaction};
+use vecgraft_model::{CommandError, DataCommand, Position, ReadCommand, Transaction};
+use vecgraft_protocol::{Command, Request};
 
 impl<B: Backend> Connection<B> {
+    /// A parsed query can be many times as large as its text. If `parsed_bytes` do not fit the client budget,
+    /// the search waits as text, and is then parsed again.
+    pub(super) async fn reserve_parsed_search(
+        &mut self,
+        request: Result<Request, CommandError>,
+        parsed_bytes: usize,
+    ) -> Result<Result<Request, CommandError>, CloseReason> {
+        let is_search = request.as_ref().is_ok_and(|request| {
+            matches!(&request.command, Command::Data(DataCommand::Read(read)) if read.get_search().is_some())
+        });
+        if !is_search || self.channel.try_reserve_reply(parsed_bytes) {
+            return Ok(request);
+        }
+        drop(request);
+        self.charge_session_state(estimate_command_bytes(&self.arguments, 0));
+        self.flush_reads().await?;
+        Ok(
+            match self.channel.wait_for_reservation(|_| parsed_bytes).await? {
+                true => self.command_parser.parse_command(&self.arguments),
+                false => Err(CommandError::OutOfMemory(format!(
+                    "a query that needs {parsed_bytes} bytes does not fit --max-client-memory beside the buffers of all clients"
+                ))),
+            },
+        )
+    }
+
     pub(super) async fn execute_data_command(
         &mut self,
         command: DataCommand,

@@ -19,6 +19,7 @@ mod watch;
 
 use crate::access::User;
 use crate::backend::Backend;
+use crate::clients::LARGE_BUFFER_BYTES;
 use crate::clients::Registration;
 use crate::node_commands::{NodeReply, may_hand_over};
 use crate::reply_shape::ReplyShape;
@@ -40,6 +41,7 @@ use vecgraft_protocol::{
     Command, CommandParser, NodeCommand, ProtocolError, Request, RequestLimits, RequestParser,
     SessionCommand,
 };
+use vecgraft_store::measure_held_bytes;
 
 pub use machine::AUTHENTICATION_TIMEOUT;
 pub use socket::secure_socket;
@@ -316,8 +318,12 @@ impl<B: Backend> Connection<B> {
     }
 
     async fn execute_request(&mut self) -> Result<(), CloseReason> {
-        let request = self.command_parser.parse_command(&self.arguments);
+        let (mut request, parsed_bytes) =
+            measure_held_bytes(|| self.command_parser.parse_command(&self.arguments));
         let encoded = self.request_parser.take_encoded_request();
+        if parsed_bytes >= LARGE_BUFFER_BYTES {
+            request = Box::pin(self.reserve_parsed_search(request, parsed_bytes)).await?;
+        }
         let refusal = (self.find_role_refusal(&request))
             .or_else(|| self.find_refusal(&request).map(String::from));
         let is_read = (request.as_ref())
@@ -328,10 +334,10 @@ impl<B: Backend> Connection<B> {
         if request.is_err() && is_http_request(&self.arguments) {
             return Err(CloseReason::HttpRequest);
         }
-        let byte_count = estimate_command_bytes(&self.arguments);
+        let byte_count = estimate_command_bytes(&self.arguments, parsed_bytes);
         self.charge_session_state(byte_count);
         if let Some(transaction) = &mut self.transaction {
-            transaction.count_request(&self.arguments);
+            transaction.count_request(&self.arguments, parsed_bytes);
         }
         self.arguments.clear();
         self.arguments.shrink_to(RETAINED_ARGUMENT_COUNT);
@@ -442,10 +448,11 @@ impl<B: Backend> Connection<B> {
     }
 }
 
-/// Returns about how much memory the command that was parsed from `arguments` holds.
-fn estimate_command_bytes(arguments: &[Bytes]) -> usize {
+/// Returns about how much memory the command that was parsed from `arguments` holds. The parser has
+/// allocated `parsed_bytes` for it.
+fn estimate_command_bytes(arguments: &[Bytes], parsed_bytes: usize) -> usize {
     let text_bytes: usize = arguments.iter().map(Bytes::len).sum();
-    size_of::<DataCommand>() + size_of_val(arguments) + text_bytes
+    size_of::<DataCommand>() + size_of_val(arguments).max(parsed_bytes) + text_bytes
 }
 
 fn is_http_request(arguments: &[Bytes]) -> bool {

@@ -22,12 +22,15 @@ pub struct QueuedTransaction {
     requirement: (Role, &'static str),
     request_bytes: usize,
     argument_count: usize,
+    /// What the parser has allocated for the commands.
+    parsed_bytes: usize,
     /// Set once a command was refused. Nothing is kept from then on.
     is_aborted: bool,
 }
 
 impl QueuedTransaction {
-    pub fn count_request(&mut self, arguments: &[Bytes]) {
+    pub fn count_request(&mut self, arguments: &[Bytes], parsed_bytes: usize) {
+        self.parsed_bytes += parsed_bytes;
         self.request_bytes += arguments.iter().map(Bytes::len).sum::<usize>();
         self.argument_count += arguments.len();
     }
@@ -46,7 +49,10 @@ impl QueuedTransaction {
     pub fn get_byte_count(&self) -> usize {
         match self.is_aborted {
             true => 0,
-            false => self.request_bytes + self.argument_count * size_of::<DataCommand>(),
+            false => {
+                self.request_bytes
+                    + (self.argument_count * size_of::<DataCommand>()).max(self.parsed_bytes)
+            }
         }
     }
 

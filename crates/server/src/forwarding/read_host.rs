@@ -20,7 +20,7 @@ use vecgraft_model::{
     CommandError, DataCommand, Position, ReadCommand, Reply, SearchResponse, TransactionResult,
 };
 use vecgraft_protocol::RespVersion;
-use vecgraft_store::ReplyCharge;
+use vecgraft_store::{ReplyCharge, measure_held_bytes};
 
 /// A batch starts no further read after this time, so that slow reads do not hold back finished ones.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(10);
@@ -128,9 +128,9 @@ impl BatchRequester {
                 self.pipeline_wait += batch.routing_wait + self.reply.position_wait;
             }
             match (server.node.check_position(read.client_min_position).await)
-                .and_then(|()| parse_read(read))
+                .and_then(|()| parse_charged_read(read))
             {
-                Ok(mut request) => {
+                Ok((mut request, _charge)) => {
                     execute_reads(server, self, &mut request).await?;
                     if let Some(ReadCommand::Search(search)) = request.reads.pop() {
                         recycle_search(search);
@@ -168,6 +168,11 @@ impl BatchRequester {
         self.reply.position = self.reply.position.max(result.position);
         self.reply.outcomes.push(Ok(result));
     }
+}
+
+fn parse_charged_read(read: &ForwardedRead) -> Result<(ReadRequest, ReplyCharge), CommandError> {
+    let (request, parsed_bytes) = measure_held_bytes(|| parse_read(read));
+    Ok((request?, ReplyCharge::for_request(parsed_bytes)?))
 }
 
 fn parse_read(read: &ForwardedRead) -> Result<ReadRequest, CommandError> {

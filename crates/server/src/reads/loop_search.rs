@@ -1,26 +1,20 @@
 //! Runs a search on its event loop, on a stack of its own. The loop serves others between its slices, and
 //! while it waits for its vectors.
 
-use super::output::ReadFailure;
+use super::output::{PoolEntry, ReadFailure};
+use super::scratch::ScratchList;
 use crate::admission::{CostClass, Ticket};
 use crate::requester::{ReadRequest, Requester, WaitReason};
+use crate::server::Server;
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::time::Instant;
-use vecgraft_cluster::Node;
-use vecgraft_model::{ReadCommand, SearchResponse};
-use vecgraft_store::{
-    CancellationGuard, ExecuteReads, ReadScheduler, SearchContext, run_scheduled,
-};
+use vecgraft_model::ReadCommand;
+use vecgraft_store::{CancellationGuard, ReadMeter, ReadScheduler, run_scheduled};
 use vecgraft_suspension::{JobStack, SuspendableJob, pause_job};
 
-/// An event loop keeps no larger buffer for its next search.
-const RETAINED_RESPONSE_BYTES: usize = 1 << 20;
-
-type SearchScratch = Box<(SearchContext, SearchResponse)>;
-
 thread_local! {
-    static SPARE_SCRATCH: RefCell<Vec<SearchScratch>> = RefCell::default();
+    static SPARE_SCRATCH: RefCell<ScratchList> = RefCell::default();
     /// Of the search that is running.
     static SLICE_END_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
 }
@@ -37,32 +31,33 @@ impl ReadScheduler for SliceScheduler {
     }
 }
 
-/// Writes the reply to `request`, a single search, or returns the class in which it must run on the pool.
+/// Writes the reply to `request`, a single search, or returns how it must begin again on the pool.
 pub(super) async fn try_search_on_loop(
-    node: &Node,
+    server: &Server,
     requester: &mut impl Requester,
     ticket: &Ticket<'_>,
     request: &mut ReadRequest,
-) -> Result<Option<CostClass>, ReadFailure> {
+) -> Result<Option<PoolEntry>, ReadFailure> {
+    let node = &server.node;
     let turn = ticket.wait_for_loop_turn(node.get_serving_store()?.may_block_on_vectors());
     let mut turn = requester.wait_for(WaitReason::Queue, turn).await??;
     let store = node.get_serving_store()?.clone();
     let Ok(stack) = JobStack::take_spare() else {
-        return Ok(Some(CostClass::Cheap));
+        return Ok(Some(CostClass::Cheap.into()));
     };
     let Some(ReadCommand::Search(search)) = request.reads.pop() else {
         panic!("request.reads must be one search");
     };
     let cancellation = CancellationGuard::default();
     let run_search = cancellation.wrap_read(move |(): &()| {
-        let mut scratch = SPARE_SCRATCH.with_borrow_mut(Vec::pop).unwrap_or_default();
-        let (context, response) = &mut *scratch;
-        let (_, result) =
-            run_scheduled(SliceScheduler, || store.search(&search, context, response));
+        let mut scratch = SPARE_SCRATCH.with_borrow_mut(ScratchList::take_scratch);
+        let (_, result) = run_scheduled(SliceScheduler, || {
+            ReadMeter::default().run_read(|| scratch.run_search(&store, &search))
+        });
         (search, scratch, result)
     });
     let mut job = SuspendableJob::new(stack, || run_search(&()));
-    let (search, mut scratch, result) = loop {
+    let (search, scratch, result) = loop {
         let reason = WaitReason::Execution {
             is_contended: ticket.is_loop_contended(),
         };
@@ -91,26 +86,26 @@ pub(super) async fn try_search_on_loop(
                 request
                     .reads
                     .push(ReadCommand::Search(job.finish_early().0));
-                return Ok(Some(CostClass::MediumKnn));
+                return Ok(Some(CostClass::MediumKnn.into()));
             }
         }
     };
     request.reads.push(ReadCommand::Search(search));
-    let response = &mut scratch.1;
-    let pool_class = match result {
-        Ok(()) if requester.try_reserve_reply(response.get_max_encoded_bytes()) => {
-            requester.write_search_response(&request.shape, response);
+    let (result, _charge) = match result {
+        Ok(output) => output,
+        Err(shortage) => return Ok(Some(shortage.into())),
+    };
+    let pool_entry = match result {
+        Ok(()) if requester.try_reserve_reply(scratch.response.get_max_encoded_bytes()) => {
+            requester.write_search_response(&request.shape, &scratch.response);
             Ok(None)
         }
-        Ok(()) => Ok(Some(CostClass::Cheap)),
-        Err(error) if error.is_loading() => Ok(Some(CostClass::MediumKnn)),
+        Ok(()) => Ok(Some(CostClass::Cheap.into())),
+        Err(error) if error.is_loading() => Ok(Some(CostClass::MediumKnn.into())),
         Err(error) => Err(error.into()),
     };
-    if response.get_memory_bytes() > RETAINED_RESPONSE_BYTES {
-        *response = SearchResponse::default();
-    }
-    SPARE_SCRATCH.with_borrow_mut(|spare| spare.push(scratch));
-    pool_class
+    SPARE_SCRATCH.with_borrow_mut(|list| list.return_scratch(scratch, server.event_loops.len()));
+    pool_entry
 }
 
 #[cfg(test)]

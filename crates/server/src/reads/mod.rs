@@ -5,6 +5,7 @@
 mod loop_search;
 mod output;
 mod pool_reads;
+mod scratch;
 
 use crate::admission::{Admission, Arrival, CostClass, Ticket};
 use crate::metrics::CommandKind;
@@ -12,12 +13,12 @@ use crate::reply_shape::{ReplyShape, count_reply_bytes, describe_unfitting_reply
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
 use crate::server::Server;
 use loop_search::try_search_on_loop;
-use output::{ReadFailure, charge_result, is_loading};
+use output::{PoolEntry, ReadFailure, is_loading, run_charged_read};
 use pool_reads::read_until_loaded;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use vecgraft_model::{CommandError, Position, ReadCommand};
-use vecgraft_store::{ExecuteReads, Store};
+use vecgraft_store::{ExecuteReads, ReadMeter, Store};
 
 /// Longest wait for `WITHPOSITION MIN`. It is below the 5 s socket timeout of redis-py.
 const POSITION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -110,24 +111,24 @@ async fn execute_admitted_reads(
             .await?
             .flatten()?;
     }
-    let mut pool_class = Some(CostClass::Cheap);
+    let mut pool_entry = Some(CostClass::Cheap.into());
     if let Some(read) = find_single_read(request)
         && !server.node.get_serving_store()?.is_expensive(read)
     {
-        pool_class = match read {
+        pool_entry = match read {
             ReadCommand::Search(_) => {
-                try_search_on_loop(&server.node, requester, ticket, request).await?
+                try_search_on_loop(server, requester, ticket, request).await?
             }
             _ => try_read_inline(
                 &*server.node.get_serving_store()?,
                 requester,
                 read,
                 &request.shape,
-            )?,
+            ),
         };
     }
-    match pool_class {
-        Some(class) => Box::pin(execute_on_pool(server, requester, ticket, request, class)).await,
+    match pool_entry {
+        Some(entry) => Box::pin(execute_on_pool(server, requester, ticket, request, entry)).await,
         None => Ok(()),
     }
 }
@@ -138,35 +139,39 @@ async fn execute_on_pool(
     requester: &mut impl Requester,
     ticket: &Ticket<'_>,
     request: &mut ReadRequest,
-    class: CostClass,
+    mut entry: PoolEntry,
 ) -> Result<(), ReadFailure> {
     let reads = Arc::new(std::mem::take(&mut request.reads).into_vec());
-    let mut output = read_until_loaded(server, requester, ticket, &reads, class).await?;
+    let mut output = read_until_loaded(server, requester, ticket, &reads, &mut entry).await?;
     let reply_bytes = count_reply_bytes(&output.0);
     if !requester.try_reserve_reply(reply_bytes) {
         drop(output);
         if !requester.reserve_reply(reply_bytes).await? {
             return Err(CommandError::OutOfMemory(describe_unfitting_reply(reply_bytes)).into());
         }
-        output = read_until_loaded(server, requester, ticket, &reads, class).await?;
+        output = read_until_loaded(server, requester, ticket, &reads, &mut entry).await?;
     }
     requester.write_result(&request.shape, Ok(output.0));
     Ok(())
 }
 
-/// Writes the reply, or returns the class in which `read` must run on the pool.
+/// Writes the reply, or returns how `read` must begin again on the pool.
 fn try_read_inline(
     store: &Store,
     requester: &mut impl Requester,
     read: &ReadCommand,
     shape: &ReplyShape,
-) -> Result<Option<CostClass>, CommandError> {
-    let (result, _charge) = charge_result(store.read(std::slice::from_ref(read)))?;
+) -> Option<PoolEntry> {
+    let run_read = || store.read(std::slice::from_ref(read));
+    let (result, _charge) = match run_charged_read(ReadMeter::default(), run_read) {
+        Ok(output) => output,
+        Err(shortage) => return Some(shortage.into()),
+    };
     if is_loading(&result) || !requester.try_reserve_reply(count_reply_bytes(&result)) {
-        return Ok(Some(CostClass::Cheap));
+        return Some(CostClass::Cheap.into());
     }
     requester.write_result(shape, Ok(result));
-    Ok(None)
+    None
 }
 
 fn find_single_read(request: &ReadRequest) -> Option<&ReadCommand> {

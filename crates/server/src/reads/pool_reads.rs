@@ -1,17 +1,18 @@
 //! Runs reads on the pool, and repeats them while they lack an index or a holder.
 
-use super::output::{ChargedResult, ReadFailure, charge_result, is_loading};
-use crate::admission::{CostClass, Ticket};
+use super::output::{ChargedResult, PoolEntry, ReadFailure, is_loading, run_charged_read};
+use super::scratch::ScratchList;
+use crate::admission::Ticket;
 use crate::requester::{Requester, WaitReason};
 use crate::server::Server;
 use parking_lot::Mutex;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use tokio::time::{sleep, timeout};
 use vecgraft_cluster::Node;
-use vecgraft_model::{ReadCommand, Reply, SearchResponse, TransactionResult};
-use vecgraft_store::{ExecuteReads, SearchContext, Store};
+use vecgraft_model::{ReadCommand, Reply, TransactionResult};
+use vecgraft_store::{ExecuteReads, ReadMeter, Store};
 
 /// Longest wait for an index that is being built, or for a holder, before the reply is an error.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,22 +26,21 @@ const MIN_READ_ATTEMPT_COUNT: u32 = 4;
 const LOADING_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How often a read on the pool checks whether others wait for it.
 const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
-const SPARE_CONTEXTS_PER_CORE: usize = 8;
 
 /// The pool has far more threads than reads that run at once, so they share their scratch memory.
-static SPARE_CONTEXTS: Mutex<Vec<SearchContext>> = Mutex::new(Vec::new());
+static SPARE_SCRATCH: LazyLock<Mutex<ScratchList>> = LazyLock::new(Mutex::default);
 
 pub(super) async fn read_until_loaded(
     server: &Server,
     requester: &mut impl Requester,
     ticket: &Ticket<'_>,
     reads: &Arc<Vec<ReadCommand>>,
-    class: CostClass,
+    entry: &mut PoolEntry,
 ) -> Result<ChargedResult, ReadFailure> {
     let (start_time, mut attempt_count) = (Instant::now(), 0);
     loop {
         let log_index = server.node.get_applied_index();
-        let (result, charge) = read_on_pool(server, requester, ticket, reads, class).await?;
+        let (result, charge) = read_on_pool(server, requester, ticket, reads, entry).await?;
         attempt_count += 1;
         let is_overtaken = || {
             (server.node.get_serving_store())
@@ -65,37 +65,42 @@ async fn read_on_pool(
     requester: &mut impl Requester,
     ticket: &Ticket<'_>,
     reads: &Arc<Vec<ReadCommand>>,
-    mut class: CostClass,
+    entry: &mut PoolEntry,
 ) -> Result<ChargedResult, ReadFailure> {
-    let (pool, max_spare_count) = (
-        &server.read_pool,
-        server.event_loops.len() * SPARE_CONTEXTS_PER_CORE,
-    );
+    let pool = &server.read_pool;
     let is_knn = matches!(&reads[..], [read] if read.get_search().is_some_and(|search| search.knn.is_some()));
     loop {
+        let meter = match entry.shortage {
+            Some(shortage) => {
+                let wait = ticket.wait_for_memory(shortage);
+                requester.wait_for(WaitReason::Queue, wait).await??
+            }
+            None => ReadMeter::default(),
+        };
         let may_block = server.node.get_serving_store()?.may_block_on_vectors();
-        let turn = pool.wait_for_turn(ticket, class, may_block);
+        let turn = pool.wait_for_turn(ticket, entry.class, may_block);
         let turn = requester.wait_for(WaitReason::Queue, turn).await??;
         let (node, reads) = (server.node.clone(), reads.clone());
         let mut job = pin!(pool.run_read(ticket, turn, is_knn, move || {
-            charge_result(read_with_scratch(
-                &*node.get_serving_store()?,
-                &reads,
-                max_spare_count,
-            ))
+            (node.get_serving_store())
+                .map(|store| run_charged_read(meter, || read_with_scratch(&store, &reads)))
         }));
-        class = loop {
+        loop {
             let reason = WaitReason::Execution {
                 is_contended: pool.has_waiting_reads(),
             };
             let wait = timeout(CONTENTION_POLL_INTERVAL, &mut job);
             if let Ok(output) = requester.wait_for(reason, wait).await? {
                 match output? {
-                    Ok(result) => return Ok(result?),
-                    Err(next_class) => break next_class,
+                    Ok(result) => match result? {
+                        Ok(result) => return Ok(result),
+                        Err(shortage) => entry.shortage = Some(shortage),
+                    },
+                    Err(next_class) => entry.class = next_class,
                 }
+                break;
             }
-        };
+        }
     }
 }
 
@@ -113,24 +118,14 @@ async fn wait_for_partial_record(node: &Node) {
 }
 
 /// Like `Store::read`, but a lone search reuses a context.
-fn read_with_scratch(
-    store: &Store,
-    reads: &[ReadCommand],
-    max_spare_count: usize,
-) -> TransactionResult {
+fn read_with_scratch(store: &Store, reads: &[ReadCommand]) -> TransactionResult {
     let [ReadCommand::Search(request)] = reads else {
         return store.read(reads);
     };
-    let spare_context = SPARE_CONTEXTS.lock().pop();
-    let (mut context, mut response) = (
-        spare_context.unwrap_or_default(),
-        Box::<SearchResponse>::default(),
-    );
-    let result = store.search(request, &mut context, &mut response);
-    let mut spare_contexts = SPARE_CONTEXTS.lock();
-    if spare_contexts.len() < max_spare_count {
-        spare_contexts.push(context);
-    }
+    let mut scratch = SPARE_SCRATCH.lock().take_scratch();
+    let result = scratch.run_search(store, request);
+    let response = Box::new(scratch.take_response());
+    SPARE_SCRATCH.lock().return_scratch(scratch, 1);
     TransactionResult {
         position: response.position,
         replies: vec![result.map_or_else(Reply::Error, |()| Reply::Search(response))],

@@ -40,7 +40,7 @@ impl<B: Backend> Channel<B> {
     }
 
     /// Adds `count_bytes` to the charge until its next update, and returns whether it did.
-    pub(super) async fn wait_for_reservation(
+    pub async fn wait_for_reservation(
         &mut self,
         count_bytes: impl Fn(&Self) -> usize,
     ) -> Result<bool, CloseReason> {
