@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use std::cell::{RefCell, RefMut};
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicUsize, fence};
+use std::sync::atomic::{AtomicU64, AtomicUsize, fence};
 use std::sync::{Arc, OnceLock};
 use vecgraft_distance::CodeLine;
 use vecgraft_memory::reply_budget::run_unmetered;
@@ -27,6 +27,8 @@ use vecgraft_model::SlotIndex;
 
 /// Merging one link of a step takes about as long as this many lookups in it.
 const LOOKUPS_PER_MERGED_LINK: usize = 8;
+
+static REPLACED_LINK_COUNT: AtomicU64 = AtomicU64::new(0);
 
 /// The graph after one delta.
 #[derive(Default)]
@@ -90,6 +92,11 @@ impl Drop for GraphVersion {
 }
 
 impl GraphVersion {
+    /// Returns how many links the deltas of all graphs of this process have replaced.
+    pub fn count_replaced_links() -> u64 {
+        REPLACED_LINK_COUNT.load(Relaxed)
+    }
+
     fn new(view: Arc<View>) -> Arc<Self> {
         let next_step = OnceLock::new();
         Arc::new(Self { view, next_step })
@@ -222,6 +229,7 @@ impl Graph {
             + size_of_val(&freed_codes[..])
             + replaced_slots.get_memory_bytes();
         bytes.0.fetch_add(byte_count, Relaxed);
+        REPLACED_LINK_COUNT.fetch_add(old_links.get_link_count() as u64, Relaxed);
         let step = Step {
             old_links,
             old_states,
@@ -252,6 +260,8 @@ struct ReplacedValues {
     versions: Vec<Arc<GraphVersion>>,
     states: HashMap<u32, u8>,
     cells: HashMap<u32, CellId>,
+    /// The entries of `cells`, in the order of their insertion.
+    moved_nodes: Vec<(u32, CellId)>,
     /// An index into `versions`, and one into that step's `freed_nodes`.
     codes: HashMap<u32, (usize, usize)>,
     /// The columns and words of the first `merged_count` steps. The later steps are searched one by
@@ -334,7 +344,9 @@ impl PinnedGraph {
                 replaced.states.entry(node).or_insert(state);
             }
             for &(node, cell) in &step.old_cells {
-                replaced.cells.entry(node).or_insert(cell);
+                if replaced.cells.try_insert(node, cell).is_ok() {
+                    replaced.moved_nodes.push((node, cell));
+                }
             }
             // A code table is not written after it has been replaced.
             if get_codes(version) == get_codes(&self.version) {
@@ -382,10 +394,12 @@ impl PinnedGraph {
         }
     }
 
-    /// Calls `visit` for each node that has left its cell since the version, with that cell.
-    pub(crate) fn visit_moved_nodes(&self, mut visit: impl FnMut(u32, CellId)) {
+    /// Calls `visit` for each node that has left its cell since the version, with that cell, except for
+    /// the first `known_count`.
+    pub(crate) fn visit_moved_nodes(&self, known_count: usize, mut visit: impl FnMut(u32, CellId)) {
         if let Some(replaced) = self.read_new_steps() {
-            (replaced.cells.iter()).for_each(|(&node, &cell)| visit(node, cell));
+            (replaced.moved_nodes[known_count..].iter())
+                .for_each(|&(node, cell)| visit(node, cell));
         }
     }
 

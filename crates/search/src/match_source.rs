@@ -138,12 +138,13 @@ impl MatchSource for MatchFilter<'_, '_, '_> {
         }
     }
 
-    fn append_changed_matches(&mut self, nodes: &mut Vec<u32>) {
+    fn append_changed_matches(&mut self, known_count: usize, nodes: &mut Vec<u32>) {
         self.run_step(|filter| {
             vecgraft_state::cancellation::check_cancellation()?;
             filter.read_changes()?;
             nodes.extend(
-                (filter.matches.pinned.iter()).flat_map(PinnedMatches::get_changed_matches),
+                (filter.matches.pinned.iter())
+                    .flat_map(|own| &own.get_changed_matches()[known_count..]),
             );
             Ok(())
         });

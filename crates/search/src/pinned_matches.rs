@@ -27,6 +27,8 @@ pub(crate) struct PinnedMatches<'a> {
     unsorted_nodes: Vec<u32>,
     /// The changed nodes that matched.
     matching_nodes: RoaringBitmap,
+    /// The same, in the order of their insertion.
+    changed_matches: Vec<u32>,
     /// The changed nodes on which the filter has not been evaluated.
     undecided_nodes: Vec<(u32, ChangeAddress)>,
     step_count: usize,
@@ -44,6 +46,7 @@ impl<'a> Search<'a> {
             sorted_nodes: RoaringBitmap::new(),
             unsorted_nodes: Vec::new(),
             matching_nodes: RoaringBitmap::new(),
+            changed_matches: Vec::new(),
             undecided_nodes: Vec::new(),
             step_count: 0,
         })
@@ -88,14 +91,15 @@ impl PinnedMatches<'_> {
             };
             if (self.plan.filter).matches_fields(self.definition, &document, is_in_range) {
                 self.matching_nodes.insert(node);
+                self.changed_matches.push(node);
             }
         }
         Ok(())
     }
 
     /// Returns the matches whose documents had changed by the last `read_changes`.
-    pub fn get_changed_matches(&self) -> &RoaringBitmap {
-        &self.matching_nodes
+    pub fn get_changed_matches(&self) -> &[u32] {
+        &self.changed_matches
     }
 
     /// Corrects `matches`, which the filter index has retained of `nodes`.

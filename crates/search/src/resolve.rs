@@ -80,11 +80,10 @@ impl Search<'_> {
                 drop(self.undo.lock_state(self.store)?);
                 let hit_ids = self.context.hits.iter().map(|hit| hit.document_id);
                 changed_ids.extend(hit_ids.filter(|&id| self.undo.is_changed(id)));
-                changed_ids.extend(
-                    (labels.into_iter())
-                        .filter(|(_, label)| label.is_none_or(|id| self.undo.is_changed(id)))
-                        .filter_map(|(node, _)| self.undo.find_old_label(clause.table.id, node)),
-                );
+                let changed_nodes = (labels.into_iter())
+                    .filter(|(_, label)| label.is_none_or(|id| self.undo.is_changed(id)))
+                    .map(|(node, _)| node);
+                changed_ids.extend(self.undo.list_old_labels(clause.table.id, changed_nodes));
             }
             _ => changed_ids.extend(self.undo.list_changes().map(|(document_id, _)| document_id)),
         }

@@ -5,6 +5,7 @@
 
 pub mod apply;
 pub mod catalog;
+pub mod catch_up;
 pub mod decoded_document;
 pub mod document;
 pub mod effort;

@@ -13,7 +13,7 @@ use crate::store::{State, Store};
 use crate::table::Table;
 use crate::undo_log::{OldVector, Version};
 use bytes::Bytes;
-use hashbrown::{HashMap, HashTable};
+use hashbrown::{HashMap, HashSet, HashTable};
 use parking_lot::RwLockReadGuard;
 use std::hash::BuildHasher;
 use std::sync::Arc;
@@ -386,24 +386,24 @@ impl UndoReader {
         (self.old_ids, self.keyed_step_count) = (old_ids, step_count);
     }
 
-    /// Returns the document that referred to a node at the position, if that has changed since.
-    pub fn find_old_label(&self, table_id: TableId, node_slot: SlotIndex) -> Option<DocumentId> {
-        let find_change = |(step_index, version): (usize, &Arc<Version>)| {
-            let rows = self.find_node_rows(step_index, table_id);
-            let change = rows.get(rows.partition_point(|change| change.row < node_slot.0))?;
-            (change.row == node_slot.0).then(|| {
-                (
-                    change.is_insertion,
-                    version.changed_ids[change.change_index as usize],
-                )
-            })
-        };
-        let (is_insertion, id) = self
-            .later_versions
-            .iter()
-            .enumerate()
-            .find_map(find_change)?;
-        (!is_insertion).then_some(id)
+    /// Lists the documents that referred to `node_slots` at the position, if they have changed since.
+    pub fn list_old_labels(
+        &self,
+        table_id: TableId,
+        node_slots: impl Iterator<Item = SlotIndex>,
+    ) -> Vec<DocumentId> {
+        let (mut node_slots, mut labels) = (HashSet::<_>::from_iter(node_slots), Vec::new());
+        let mut changes = self.list_nodes_after(table_id, &mut 0);
+        while !node_slots.is_empty()
+            && let Some((node_slot, address)) = changes.next()
+        {
+            if node_slots.remove(&node_slot)
+                && let Some((step_index, change_index)) = address
+            {
+                labels.push(self.later_versions[step_index].changed_ids[change_index]);
+            }
+        }
+        labels
     }
 
     fn find_node_rows(&self, step_index: usize, table_id: TableId) -> &[RowChange] {

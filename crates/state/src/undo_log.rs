@@ -5,6 +5,7 @@
 //! for a read. If the reads hold more than the byte limit, it ends the list and starts another, and
 //! those reads begin again.
 
+use crate::catch_up::CatchUpClock;
 use crate::document::{Document, VectorReference};
 use crate::keyspace::{DocumentId, FilterId, Keyspace, NetChange, RowChange, list_node_rows};
 use crate::replay::{Entry, get_checked_table, map_tasks};
@@ -261,6 +262,7 @@ impl UndoLog {
 
     /// Appends the version after a slice.
     pub fn append_slice(&mut self, changed_ids: Vec<DocumentId>, old_documents: Arc<OldDocuments>) {
+        CatchUpClock::record_changed_documents(changed_ids.len());
         let mut next_version = Version::default();
         next_version.changed_ids = changed_ids;
         self.append_step(next_version, old_documents, Vec::new());

@@ -13,6 +13,7 @@ pub use vecgraft_snapshot::*;
 pub use vecgraft_state::cancellation::{
     CancellationGuard, ReadScheduler, is_cancelled, run_scheduled,
 };
+pub use vecgraft_state::catch_up::CatchUpClock;
 pub use vecgraft_state::effort::Calibration;
 pub use vecgraft_state::keyspace::MAX_SHARD_COUNT;
 pub use vecgraft_state::query_sampler::QuerySample;

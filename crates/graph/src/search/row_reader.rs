@@ -80,9 +80,9 @@ impl RowReader<'_> {
     }
 
     /// Call it after reading the members of cells. See [`PinnedGraph::visit_moved_nodes`].
-    pub fn visit_moved_nodes(self, visit: impl FnMut(u32, CellId)) {
+    pub fn visit_moved_nodes(self, known_count: usize, visit: impl FnMut(u32, CellId)) {
         self.pinned
-            .inspect(|pinned| pinned.visit_moved_nodes(visit));
+            .inspect(|pinned| pinned.visit_moved_nodes(known_count, visit));
     }
 
     /// Returns the link words of `node`, which are the start of `buffer`.

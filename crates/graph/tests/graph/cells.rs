@@ -38,7 +38,7 @@ impl MatchSource for Source<'_> {
         }
     }
 
-    fn append_changed_matches(&mut self, _: &mut Vec<u32>) {}
+    fn append_changed_matches(&mut self, _: usize, _: &mut Vec<u32>) {}
 
     fn visit_matches(&mut self, visit: &mut dyn FnMut(&[SlotIndex])) {
         visit(self.matches);

@@ -8,6 +8,10 @@ use std::time::Duration;
 
 const MAX_CHEAP_CPU_TIME: Duration = Duration::from_millis(2);
 const MAX_MEDIUM_CPU_TIME: Duration = Duration::from_millis(32);
+/// On an overloaded node, a `KNN` search that has run no longer can still be timely.
+const MAX_TIMELY_RUN_TIME: Duration = Duration::from_millis(250);
+/// Bounds the pause that one slice makes up for.
+const MAX_COMPENSATED_PAUSE: Duration = Duration::from_millis(10);
 
 /// In the order of their priority.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -34,14 +38,26 @@ impl CostClass {
     }
 
     /// Returns the longest pause for reads of higher priority, divided by the time for which a read runs
-    /// after it. So none starves.
-    pub(super) fn get_pause_ratio(self) -> u32 {
+    /// after it. So none starves. An overloaded node finishes its searches rather than begin others.
+    pub(super) fn get_pause_ratio(self, run_time: Duration, is_overloaded: bool) -> u32 {
         match self {
-            Self::Cheap => 0,
+            Self::Cheap => 1,
+            Self::MediumKnn | Self::LongKnn if is_overloaded && run_time < MAX_TIMELY_RUN_TIME => 1,
             Self::MediumKnn => 3,
             Self::LongKnn => 10,
             Self::MediumScan => 40,
             Self::LongScan => 80,
         }
     }
+}
+
+/// Returns how long a read may run after `pause`. Learning of the writes meanwhile takes `catch_up_time`,
+/// which must not use up its share.
+pub(super) fn compute_slice(
+    pause: Duration,
+    pause_ratio: u32,
+    catch_up_time: Duration,
+) -> Duration {
+    let pause = pause.min(MAX_COMPENSATED_PAUSE);
+    pause / pause_ratio + catch_up_time.min(pause)
 }

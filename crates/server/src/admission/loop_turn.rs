@@ -3,16 +3,17 @@
 //! A search runs in slices, and the loop polls its sockets between them. So every search has an arrival
 //! time, and a write or a key read waits for a slice, however long the searches are.
 //!
-//! Cheap searches run one after another. One that leaves that class gives up its turn, and the long
-//! searches then take turns in the share of the loop that their classes have.
+//! Cheap searches run one after another. So do those of each costlier class, in the share of the loop that it
+//! has: a search must learn of all writes since its position, so searches that shared it would all get costlier.
 
-use super::cost_class::CostClass;
+use super::cost_class::{CostClass, compute_slice};
 use super::queue::Turn;
-use super::ticket::Ticket;
+use super::ticket::{PERMITS_PER_CORE, Ticket};
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 use tokio::task;
 use vecgraft_model::CommandError;
+use vecgraft_store::CatchUpClock;
 use vecgraft_suspension::set_job_backlog;
 use vecgraft_threads::read_thread_cpu_time;
 
@@ -48,11 +49,23 @@ thread_local! {
     static LAST_GRANT: Cell<Option<(task::Id, Instant)>> = const { Cell::new(None) };
 }
 
+#[derive(Debug, Eq, PartialEq)]
+pub enum NextSlice {
+    Continue,
+    /// The writes during its wait would cost the search more than beginning again at a new position.
+    Restart,
+    /// The loop has too many long searches.
+    RestartOnPool,
+}
+
 /// The right of one search to run on the current thread's event loop.
 pub struct LoopTurn {
     class: CostClass,
-    /// Of the queue of `class`.
+    /// The right to run the next slice.
     turn: Option<Turn>,
+    /// A search beyond the cheap class keeps it until it leaves its class.
+    _class_turn: Option<Turn>,
+    class_permit_count: u32,
     /// Bounds the searches that are suspended, and those that are long.
     _stack_permit: Option<Turn>,
     run_time: Duration,
@@ -91,6 +104,8 @@ impl Ticket<'_> {
         Ok(LoopTurn {
             class: CostClass::Cheap,
             turn,
+            _class_turn: None,
+            class_permit_count: if may_suspend { 1 } else { PERMITS_PER_CORE },
             _stack_permit: stack_permit,
             run_time: Duration::ZERO,
             slice_end: SLICE,
@@ -117,36 +132,69 @@ impl LoopTurn {
         set_job_backlog(is_first_wait && waiter_count >= MIN_BACKLOG_COUNT);
     }
 
-    /// Returns false if the loop has too many long searches, so that this one must begin again on the pool.
-    pub async fn wait_for_next_slice(&mut self, ticket: &Ticket<'_>) -> Result<bool, CommandError> {
-        let (state, mut slice) = (ticket.event_loop, SLICE);
-        if let Some((max_time, next_class)) = self.class.get_limit(true)
+    pub async fn wait_for_next_slice(
+        &mut self,
+        ticket: &Ticket<'_>,
+    ) -> Result<NextSlice, CommandError> {
+        let (state, mut class) = (ticket.event_loop, self.class);
+        while let Some((max_time, next_class)) = class.get_limit(true)
             && self.run_time >= max_time.max(CHEAP_TIME_RATIO * MEAN_RUN_TIME.get())
         {
-            if self.class == CostClass::Cheap {
-                let Some(permit) = state.long_stack_queue.try_take_turn(1) else {
-                    return Ok(false);
-                };
-                self._stack_permit = Some(permit);
-                self.record_cheap_run_time();
-            }
-            self.class = next_class;
+            class = next_class;
+        }
+        let (mut next_slice, mut slice) = (NextSlice::Continue, SLICE);
+        if class != self.class {
+            next_slice = self.enter_class(ticket, class).await?;
         }
         if self.class != CostClass::Cheap {
+            let catch_up_clock = CatchUpClock::start_clock(true);
             self.turn = None;
             self.turn = Some(state.long_turn_queue.wait_for_turn(1).await);
             // A loop that has run other tasks for longer owes a longer slice.
-            let (start_time, pause_ratio) = (Instant::now(), self.class.get_pause_ratio());
+            let (start_time, is_overloaded) = (Instant::now(), ticket.admission.is_overloaded());
+            let pause_ratio = self.class.get_pause_ratio(self.run_time, is_overloaded);
             poll_sockets().await;
             while state.has_runnable_search() && start_time.elapsed() < SLICE * pause_ratio {
                 poll_sockets().await;
             }
-            slice = (start_time.elapsed().min(MAX_SEARCH_BUDGET) / pause_ratio).max(SLICE);
+            let catch_up_time = catch_up_clock.estimate_time();
+            slice = compute_slice(start_time.elapsed(), pause_ratio, catch_up_time).max(SLICE);
         } else {
             poll_sockets_if_due().await;
         }
         self.slice_end = self.run_time + slice;
-        ticket.check_end_time().map(|()| true)
+        ticket.check_end_time().map(|()| next_slice)
+    }
+
+    async fn enter_class(
+        &mut self,
+        ticket: &Ticket<'_>,
+        class: CostClass,
+    ) -> Result<NextSlice, CommandError> {
+        let state = ticket.event_loop;
+        if self.class == CostClass::Cheap {
+            let Some(permit) = state.long_stack_queue.try_take_turn(1) else {
+                return Ok(NextSlice::RestartOnPool);
+            };
+            self._stack_permit = Some(permit);
+            self.record_cheap_run_time();
+        }
+        (self.class, self.turn, self._class_turn) = (class, None, None);
+        let queue = match class {
+            CostClass::MediumKnn => &state.medium_class_queue,
+            _ => &state.long_class_queue,
+        };
+        let catch_up_clock = CatchUpClock::start_clock(true);
+        self._class_turn = Some(
+            ticket
+                .wait_after_start(queue, self.class_permit_count)
+                .await?,
+        );
+        if catch_up_clock.estimate_time() <= self.run_time {
+            return Ok(NextSlice::Continue);
+        }
+        self.run_time = Duration::ZERO;
+        Ok(NextSlice::Restart)
     }
 
     fn record_cheap_run_time(&self) {
@@ -190,12 +238,14 @@ async fn poll_sockets() {
 
 #[cfg(test)]
 mod tests {
+    use super::NextSlice;
     use crate::admission::{Admission, Arrival};
     use std::sync::Arc;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use std::time::{Duration, Instant};
     use tokio::task::JoinSet;
     use vecgraft_model::CommandError;
+    use vecgraft_store::CatchUpClock;
 
     /// Uses whole slices until it must begin again on the pool, or fails.
     async fn run_endless_search(
@@ -205,7 +255,7 @@ mod tests {
     ) -> Result<(), CommandError> {
         let ticket = admission.admit_search(0, Arrival::default(), timeout)?;
         let mut turn = ticket.wait_for_loop_turn(false).await?;
-        while turn.wait_for_next_slice(&ticket).await? {
+        while turn.wait_for_next_slice(&ticket).await? != NextSlice::RestartOnPool {
             turn.run_slice(|end_time| while Instant::now() < end_time {});
             slice_count.fetch_add(1, Relaxed);
         }
@@ -229,6 +279,43 @@ mod tests {
         });
         assert!(cheap_search.await.unwrap() <= old_count + 3);
         assert!(searches.try_join_next().is_none());
+    }
+
+    /// Each slice takes 50 ms, and stands for as many writes as take 10 ms to learn of. Returns the slices of
+    /// other searches since its last start, and its restarts.
+    async fn run_long_search(
+        admission: Arc<Admission>,
+        slice_count: Arc<AtomicUsize>,
+    ) -> (usize, usize) {
+        const SLICE_COUNT: usize = 40;
+        let ticket = admission.admit_search(0, Arrival::default(), None).unwrap();
+        let mut turn = ticket.wait_for_loop_turn(false).await.unwrap();
+        let (mut own_count, mut start_count, mut restart_count) = (0, slice_count.load(Relaxed), 0);
+        while own_count < SLICE_COUNT {
+            turn.run_time += Duration::from_millis(50);
+            CatchUpClock::record_changed_documents(10_000);
+            slice_count.fetch_add(1, Relaxed);
+            own_count += 1;
+            if turn.wait_for_next_slice(&ticket).await.unwrap() == NextSlice::Restart {
+                (own_count, start_count) = (0, slice_count.load(Relaxed));
+                restart_count += 1;
+            }
+        }
+        (
+            slice_count.load(Relaxed) - start_count - SLICE_COUNT,
+            restart_count,
+        )
+    }
+
+    #[tokio::test]
+    async fn keep_the_position_of_a_long_search_young_however_many_wait() {
+        const SEARCH_COUNT: usize = 8;
+        let (admission, slice_count) = (Arc::new(Admission::new(1)), Arc::default());
+        let start_search = |_| run_long_search(admission.clone(), Arc::clone(&slice_count));
+        let searches = JoinSet::from_iter((0..SEARCH_COUNT).map(start_search));
+        for (foreign_slice_count, restart_count) in searches.join_all().await {
+            assert!(foreign_slice_count < SEARCH_COUNT && restart_count <= 1);
+        }
     }
 
     #[tokio::test]

@@ -33,8 +33,7 @@ impl Ticket<'_> {
             return Err(shortage.into());
         }
         let (state, start_time) = (&self.admission.memory_queue, Instant::now());
-        let deadline = self.deadline.extend_for_started_read();
-        let _turn = self.wait_in_queue(&state.queue, 1, deadline).await?;
+        let _turn = self.wait_after_start(&state.queue, 1).await?;
         let end_time = start_time.max(*state.last_grant_time.lock()) + STALL_TIMEOUT;
         let waiter = BudgetWaiter::new(shortage);
         loop {

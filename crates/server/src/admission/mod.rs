@@ -22,6 +22,6 @@ mod ticket;
 
 pub use cost_class::CostClass;
 pub use load::{ClientWork, sample_load};
-pub use loop_turn::record_forwarded_batch;
+pub use loop_turn::{NextSlice, record_forwarded_batch};
 pub use pool::ReadPool;
 pub use ticket::{Admission, Arrival, Ticket};

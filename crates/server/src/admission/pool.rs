@@ -2,10 +2,10 @@
 //!
 //! Each class has a queue and permits for all cores, and pauses while cheaper reads need those cores.
 
-use super::cost_class::CostClass;
+use super::cost_class::{CostClass, compute_slice};
 use super::deadline::Deadline;
 use super::queue::{ReadQueue, Turn};
-use super::ticket::{Admission, Ticket};
+use super::ticket::{Admission, CLASS_POLL_INTERVAL, PERMITS_PER_CORE, Ticket};
 use parking_lot::Mutex;
 use std::pin::pin;
 use std::sync::Arc;
@@ -16,15 +16,14 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use vecgraft_model::CommandError;
 use vecgraft_store::{
-    CancellationGuard, ReadScheduler, is_cancelled, is_reply_budget_contended, run_scheduled,
+    CancellationGuard, CatchUpClock, ReadScheduler, is_cancelled, is_reply_budget_contended,
+    run_scheduled,
 };
 use vecgraft_threads::read_thread_cpu_time;
 
-/// A read that mostly waits for the disk or a holder takes one permit, and any other takes a core's.
-const PERMITS_PER_CORE: u32 = 4;
 /// Reads that keep their thread, their position and their progress while they wait for the next class.
 const MAX_PARKED_PER_CORE: u32 = 16;
-/// A running read is scheduled again after this time, at the end of its current step.
+/// A running read is scheduled again after this time or more, at the end of its current step.
 const SCHEDULING_INTERVAL: Duration = Duration::from_micros(100);
 /// A pause doubles from this while the cores stay occupied, because each costs two thread switches.
 const MIN_PAUSE: Duration = Duration::from_micros(250);
@@ -32,8 +31,6 @@ const MIN_PAUSE: Duration = Duration::from_micros(250);
 const YIELD_PERIOD: Duration = Duration::from_millis(20);
 /// A parked read then gives up its thread, which a read with a turn needs if the process can start no other.
 const MAX_PARKING_TIME: Duration = Duration::from_secs(3);
-/// How long a parked read can outlast its client.
-const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 struct ClassState {
     queue: ReadQueue,
@@ -106,15 +103,26 @@ impl ReadPool {
         &self,
         ticket: &Ticket<'_>,
         class: CostClass,
+        is_knn: bool,
         may_block: bool,
     ) -> Result<PoolTurn, CommandError> {
         let permit_count = if may_block { 1 } else { PERMITS_PER_CORE };
         let queue = &self.classes[class as usize].queue;
-        let deadline = match class {
-            CostClass::Cheap => ticket.deadline,
-            _ => ticket.deadline.extend_for_started_read(),
+        // A `KNN` search is on the pool because it is costly, so it should not begin only to be refused.
+        if is_knn && class == CostClass::Cheap && self.admission.is_overloaded() {
+            let delay = self.classes[CostClass::MediumKnn as usize]
+                .queue
+                .estimate_delay();
+            ticket.check_wait(ticket.deadline, Instant::now() + delay)?;
+        }
+        let turn = match class {
+            CostClass::Cheap => {
+                ticket
+                    .wait_in_queue(queue, permit_count, ticket.deadline)
+                    .await?
+            }
+            _ => ticket.wait_after_start(queue, permit_count).await?,
         };
-        let turn = ticket.wait_in_queue(queue, permit_count, deadline).await?;
         Ok(PoolTurn {
             class,
             permit_count,
@@ -181,6 +189,10 @@ struct PoolScheduler {
     start_cpu_time: Duration,
     /// When the read last began or continued to run.
     resume_time: Instant,
+    /// From `resume_time` to the next pause.
+    slice: Duration,
+    /// Without the pauses.
+    run_time: Duration,
     pause_duration: Duration,
     /// The read cannot reach the limit of its class earlier. Reading the CPU time is a system call.
     next_cpu_check_time: Instant,
@@ -198,6 +210,8 @@ impl PoolScheduler {
             turn: Some(turn.turn),
             start_cpu_time: read_thread_cpu_time(),
             resume_time: now,
+            slice: SCHEDULING_INTERVAL,
+            run_time: Duration::ZERO,
             pause_duration: Duration::ZERO,
             next_cpu_check_time: now,
         }
@@ -208,6 +222,7 @@ impl PoolScheduler {
         let busy_time = run_time * self.permit_count / PERMITS_PER_CORE;
         (self.pool.busy_ns).fetch_add(busy_time.as_nanos() as u64, Relaxed);
         self.resume_time += run_time;
+        self.run_time += run_time;
     }
 
     fn update_class(&mut self) {
@@ -226,25 +241,27 @@ impl PoolScheduler {
         }
     }
 
-    /// Returns `None` if the read must not wait with its thread and its memory.
+    /// Returns `None` if the read must not wait with its thread, its memory and its position.
     fn wait_for_turn(&self) -> Option<Turn> {
         let (pool, queue) = (&self.pool, &self.pool.classes[self.class as usize].queue);
         if let Some(turn) = queue.try_take_turn(self.permit_count) {
             return Some(turn);
         }
         let _parking_permit = pool.parking_permits.try_acquire().ok()?;
-        let start_time = Instant::now();
+        let (start_time, catch_up_clock) = (Instant::now(), CatchUpClock::start_clock(self.is_knn));
         let turn_time = start_time + queue.estimate_delay();
         let mut wait = pin!(queue.wait_for_turn(self.permit_count));
         while !is_cancelled()
             && !is_reply_budget_contended()
             && start_time.elapsed() < MAX_PARKING_TIME
+            && catch_up_clock.estimate_time() <= self.run_time
         {
-            (self
-                .deadline
-                .check_wait(turn_time, pool.admission.is_overloaded()))
+            (self.deadline.check_wait(
+                turn_time.max(Instant::now()),
+                pool.admission.is_overloaded(),
+            ))
             .ok()?;
-            let wait = async { timeout(CANCELLATION_POLL_INTERVAL, &mut wait).await };
+            let wait = async { timeout(CLASS_POLL_INTERVAL, &mut wait).await };
             if let Ok(turn) = pool.runtime.block_on(wait) {
                 return Some(turn);
             }
@@ -252,15 +269,15 @@ impl PoolScheduler {
         None
     }
 
-    fn pause_for_cheaper_reads(&mut self) {
+    fn pause_for_cheaper_reads(&mut self, pause_ratio: u32) {
         let pool = &self.pool;
         if pool.count_running_permits(self.class) <= pool.core_count * PERMITS_PER_CORE {
             self.pause_duration /= 2;
             return;
         }
         self.pause_duration = (2 * self.pause_duration)
-            .max(MIN_PAUSE)
-            .min(SCHEDULING_INTERVAL * self.class.get_pause_ratio());
+            .min(SCHEDULING_INTERVAL * pause_ratio)
+            .max(MIN_PAUSE);
         let paused_count = &pool.classes[self.class as usize].paused_permit_count;
         paused_count.fetch_add(self.permit_count, Relaxed);
         std::thread::sleep(self.pause_duration);
@@ -270,20 +287,29 @@ impl PoolScheduler {
 
 impl ReadScheduler for PoolScheduler {
     fn is_due(&self) -> bool {
-        self.turn.is_some() && self.resume_time.elapsed() >= SCHEDULING_INTERVAL
+        self.turn.is_some() && self.resume_time.elapsed() >= self.slice
     }
 
     fn schedule_read(&mut self) -> bool {
         self.record_busy_time();
         self.update_class();
+        let (start_time, catch_up_clock) = (Instant::now(), CatchUpClock::start_clock(self.is_knn));
+        let is_overloaded = self.pool.admission.is_overloaded();
+        let pause_ratio = self.class.get_pause_ratio(self.run_time, is_overloaded);
         if self.class != CostClass::Cheap && self.turn.is_some() {
-            self.pause_for_cheaper_reads();
+            self.pause_for_cheaper_reads(pause_ratio);
         }
         // An event loop that has used its share of a core preempts no thread when a request wakes it.
         if self.pool.has_recent_loop_turn(self.resume_time) {
             std::thread::yield_now();
         }
         self.resume_time = Instant::now();
+        // A yield can give away a whole time slice of the kernel.
+        let (pause, catch_up_time) = (
+            self.resume_time - start_time,
+            catch_up_clock.estimate_time(),
+        );
+        self.slice = compute_slice(pause, pause_ratio, catch_up_time).max(SCHEDULING_INTERVAL);
         self.turn.is_some()
     }
 }

@@ -4,9 +4,10 @@ use super::deadline::Deadline;
 use super::memory_queue::MemoryQueue;
 use super::overload::BacklogSample;
 use super::queue::{ReadQueue, Turn};
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use tokio::time::timeout_at;
+use tokio::time::{timeout, timeout_at};
 use vecgraft_model::CommandError;
 
 /// Cheap searches that one event loop has begun. Each keeps a stack and a context. This many hide a round
@@ -14,6 +15,10 @@ use vecgraft_model::CommandError;
 const MAX_SUSPENDED_COUNT: u32 = 32;
 /// The same for the searches of the other classes.
 const MAX_LONG_COUNT: u32 = 16;
+/// A read that mostly waits for the disk or a holder takes one permit, and any other takes a core's.
+pub(super) const PERMITS_PER_CORE: u32 = 4;
+/// How often a read that waits for a costlier class checks its deadline, and whether its client has left.
+pub(super) const CLASS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The position of a search in its connection's input.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,6 +43,8 @@ pub struct ReadLoad {
 pub(super) struct LoopState {
     pub turn_queue: ReadQueue,
     pub stack_queue: ReadQueue,
+    pub medium_class_queue: ReadQueue,
+    pub long_class_queue: ReadQueue,
     pub long_turn_queue: ReadQueue,
     pub long_stack_queue: ReadQueue,
     counters: LoopCounters,
@@ -99,6 +106,8 @@ impl Admission {
         let create_state = |_| LoopState {
             turn_queue: ReadQueue::new(1),
             stack_queue: ReadQueue::new(MAX_SUSPENDED_COUNT),
+            medium_class_queue: ReadQueue::new(PERMITS_PER_CORE),
+            long_class_queue: ReadQueue::new(PERMITS_PER_CORE),
             long_turn_queue: ReadQueue::new(1),
             long_stack_queue: ReadQueue::new(MAX_LONG_COUNT),
             counters: LoopCounters::default(),
@@ -268,7 +277,31 @@ impl Ticket<'_> {
         self.check_wait(deadline, Instant::now()).map(|()| turn)
     }
 
-    fn check_wait(&self, deadline: Deadline, turn_time: Instant) -> Result<(), CommandError> {
+    /// Like `wait_in_queue` for a read that has begun. Those ahead of it can run for any time, so it is refused
+    /// as soon as it has waited too long.
+    pub(super) async fn wait_after_start(
+        &self,
+        queue: &ReadQueue,
+        permit_count: u32,
+    ) -> Result<Turn, CommandError> {
+        let deadline = self.deadline.extend_for_started_read();
+        let mut wait = pin!(self.wait_in_queue(queue, permit_count, deadline));
+        loop {
+            match timeout(CLASS_POLL_INTERVAL, &mut wait).await {
+                Ok(result) => return result,
+                Err(_) if self.admission.is_overloaded() => {
+                    self.check_wait(deadline, Instant::now())?
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    pub(super) fn check_wait(
+        &self,
+        deadline: Deadline,
+        turn_time: Instant,
+    ) -> Result<(), CommandError> {
         let (counters, wait) = (&self.event_loop.counters, deadline.compute_wait(turn_time));
         counters
             .max_wait_us

@@ -2,15 +2,19 @@
 //! while it waits for its vectors.
 
 use super::output::{PoolEntry, ReadFailure};
-use super::scratch::ScratchList;
-use crate::admission::{CostClass, Ticket};
+use super::scratch::{ScratchList, SearchScratch};
+use crate::admission::{CostClass, NextSlice, Ticket};
 use crate::requester::{ReadRequest, Requester, WaitReason};
 use crate::server::Server;
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
+use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Instant;
-use vecgraft_model::ReadCommand;
-use vecgraft_store::{CancellationGuard, ReadMeter, ReadScheduler, run_scheduled};
+use vecgraft_model::{CommandError, ReadCommand, SearchRequest};
+use vecgraft_store::{
+    CancellationGuard, ReadMeter, ReadScheduler, ReplyCharge, Shortage, Store, run_scheduled,
+};
 use vecgraft_suspension::{JobStack, SuspendableJob, pause_job};
 
 thread_local! {
@@ -31,6 +35,32 @@ impl ReadScheduler for SliceScheduler {
     }
 }
 
+type SearchOutput = (
+    Box<SearchRequest>,
+    Box<SearchScratch>,
+    Result<(Result<(), CommandError>, ReplyCharge), Shortage>,
+);
+
+/// Takes the search out of `request`. The job returns it.
+fn start_search(
+    stack: JobStack,
+    store: Arc<Store>,
+    request: &mut ReadRequest,
+) -> (SuspendableJob<SearchOutput>, CancellationGuard) {
+    let Some(ReadCommand::Search(search)) = request.reads.pop() else {
+        panic!("request.reads must be one search");
+    };
+    let cancellation = CancellationGuard::default();
+    let run_search = cancellation.wrap_read(move |(): &()| {
+        let mut scratch = SPARE_SCRATCH.with_borrow_mut(ScratchList::take_scratch);
+        let (_, result) = run_scheduled(SliceScheduler, || {
+            ReadMeter::default().run_read(|| scratch.run_search(&store, &search))
+        });
+        (search, scratch, result)
+    });
+    (SuspendableJob::new(stack, || run_search(&())), cancellation)
+}
+
 /// Writes the reply to `request`, a single search, or returns how it must begin again on the pool.
 pub(super) async fn try_search_on_loop(
     server: &Server,
@@ -45,18 +75,7 @@ pub(super) async fn try_search_on_loop(
     let Ok(stack) = JobStack::take_spare() else {
         return Ok(Some(CostClass::Cheap.into()));
     };
-    let Some(ReadCommand::Search(search)) = request.reads.pop() else {
-        panic!("request.reads must be one search");
-    };
-    let cancellation = CancellationGuard::default();
-    let run_search = cancellation.wrap_read(move |(): &()| {
-        let mut scratch = SPARE_SCRATCH.with_borrow_mut(ScratchList::take_scratch);
-        let (_, result) = run_scheduled(SliceScheduler, || {
-            ReadMeter::default().run_read(|| scratch.run_search(&store, &search))
-        });
-        (search, scratch, result)
-    });
-    let mut job = SuspendableJob::new(stack, || run_search(&()));
+    let (mut job, mut _cancellation) = start_search(stack, store, request);
     let (search, scratch, result) = loop {
         let reason = WaitReason::Execution {
             is_contended: ticket.is_loop_contended(),
@@ -73,22 +92,21 @@ pub(super) async fn try_search_on_loop(
                 output
             });
             match slice.await {
-                Some(output) => Ok((Some(output), true)),
-                None => (turn.wait_for_next_slice(ticket).await)
-                    .map(|may_continue| (None, may_continue)),
+                Some(output) => Ok(ControlFlow::Break(output)),
+                None => (turn.wait_for_next_slice(ticket).await).map(ControlFlow::Continue),
             }
         };
         let run_slice = ticket.run_until_deadline(run_slice);
-        match requester.wait_for(reason, run_slice).await?.flatten()? {
-            (Some(output), _) => break output,
-            (None, true) => {}
-            (None, false) => {
-                request
-                    .reads
-                    .push(ReadCommand::Search(job.finish_early().0));
-                return Ok(Some(CostClass::MediumKnn.into()));
-            }
-        }
+        let next_slice = match requester.wait_for(reason, run_slice).await?.flatten()? {
+            ControlFlow::Break(output) => break output,
+            ControlFlow::Continue(NextSlice::Continue) => continue,
+            ControlFlow::Continue(next_slice) => next_slice,
+        };
+        (request.reads).push(ReadCommand::Search(job.finish_early().0));
+        let Some(Ok(stack)) = (next_slice == NextSlice::Restart).then(JobStack::take_spare) else {
+            return Ok(Some(CostClass::MediumKnn.into()));
+        };
+        (job, _cancellation) = start_search(stack, node.get_serving_store()?.clone(), request);
     };
     request.reads.push(ReadCommand::Search(search));
     let (result, _charge) = match result {

@@ -78,7 +78,7 @@ async fn read_on_pool(
             None => ReadMeter::default(),
         };
         let may_block = server.node.get_serving_store()?.may_block_on_vectors();
-        let turn = pool.wait_for_turn(ticket, entry.class, may_block);
+        let turn = pool.wait_for_turn(ticket, entry.class, is_knn, may_block);
         let turn = requester.wait_for(WaitReason::Queue, turn).await??;
         let (node, reads) = (server.node.clone(), reads.clone());
         let mut job = pin!(pool.run_read(ticket, turn, is_knn, move || {

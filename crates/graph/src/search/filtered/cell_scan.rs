@@ -11,6 +11,8 @@ use crate::cells::table::CellTable;
 use crate::search::beam::Candidate;
 use crate::search::probe::CodeProbe;
 use crate::search::scan::measure_in_blocks;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::ops::Range;
 use vecgraft_distance::{find_values_below, run_vectorized};
 use vecgraft_model::SlotIndex;
@@ -43,6 +45,15 @@ pub(super) struct CellTask<'a, 'b> {
     pub listing_cost: usize,
 }
 
+/// The changed matches and the moved nodes that a scan has learned of.
+#[derive(Default)]
+struct KnownChanges {
+    match_count: usize,
+    moved_count: usize,
+    /// Each with the rank of its cell.
+    unread_nodes: BinaryHeap<Reverse<(usize, u32)>>,
+}
+
 #[derive(Default)]
 pub(crate) struct CellScan {
     pub(super) order: CellOrder,
@@ -55,6 +66,7 @@ pub(crate) struct CellScan {
     measured_count: usize,
     /// Once they have been listed, the matches of the unread cells with their ranks.
     buckets: Vec<Vec<(u32, u16)>>,
+    changes: KnownChanges,
     /// Unverified: the measured nodes that may be among `nearest`, and those in the sample.
     candidates: Vec<Candidate>,
     sampled_nodes: Vec<SlotIndex>,
@@ -69,6 +81,7 @@ impl CellScan {
     /// Call it after `order.rank_cells`.
     pub(super) fn start_scan(&mut self) {
         self.nearest.clear();
+        self.changes = KnownChanges::default();
         self.buckets.clear();
         (self.match_count, self.read_cell_count, self.measured_count) = (0, 0, 0);
         self.step_cell_count = MIN_STEP_CELL_COUNT;
@@ -128,17 +141,33 @@ impl CellScan {
             self.measure_nodes(task, ranks);
         }
         self.pages = all_pages;
-        // The pages may have lacked the nodes that have changed since the pinned version.
-        let rows = task.probe.rows;
-        task.source.append_changed_matches(&mut self.nodes);
-        let mut cells = (rows.read_cells(task.cells, self.nodes.iter().copied())).into_iter();
-        let is_in_step =
-            |node, cell| node < task.slot_count && ranks.contains(&self.order.get_rank(cell));
-        (self.nodes).retain(|&node| cells.next().is_some_and(|cell| is_in_step(node, cell)));
-        rows.visit_moved_nodes(|node, cell| {
-            self.nodes.extend(is_in_step(node, cell).then_some(node))
-        });
+        self.append_changed_nodes(task, ranks);
         self.measure_nodes(task, ranks);
+    }
+
+    /// The pages of `ranks` may have lacked the nodes that have changed since the pinned version. Each of
+    /// those is examined once, so a step's cost does not grow with the age of that version.
+    fn append_changed_nodes(&mut self, task: &mut CellTask, ranks: &Range<usize>) {
+        let (rows, changes) = (task.probe.rows, &mut self.changes);
+        (task.source).append_changed_matches(changes.match_count, &mut self.nodes);
+        changes.match_count += self.nodes.len();
+        let mut add_node = |node, cell| {
+            if node < task.slot_count {
+                (changes.unread_nodes).push(Reverse((self.order.get_rank(cell), node)));
+            }
+        };
+        let cells = rows.read_cells(task.cells, self.nodes.iter().copied());
+        (self.nodes.drain(..).zip(cells)).for_each(|(node, cell)| add_node(node, cell));
+        rows.visit_moved_nodes(changes.moved_count, |node, cell| {
+            changes.moved_count += 1;
+            add_node(node, cell);
+        });
+        while let Some(&Reverse((rank, node))) = changes.unread_nodes.peek()
+            && rank < ranks.end
+        {
+            changes.unread_nodes.pop();
+            self.nodes.extend((rank >= ranks.start).then_some(node));
+        }
     }
 
     fn list_matches(&mut self, task: &mut CellTask) {

@@ -27,8 +27,8 @@ pub trait MatchSource: NodeFilter {
     /// document and entry have stayed since the position.
     fn select_entries(&mut self, members: &CellMembers, pages: &[u32], masks: &mut [u64]);
 
-    /// Appends the matches whose documents have changed since the position.
-    fn append_changed_matches(&mut self, nodes: &mut Vec<u32>);
+    /// Appends the matches whose documents have changed since the position, except the first `known_count`.
+    fn append_changed_matches(&mut self, known_count: usize, nodes: &mut Vec<u32>);
 
     /// Calls `visit` with all matches, in parts of a bounded length.
     fn visit_matches(&mut self, visit: &mut dyn FnMut(&[SlotIndex]));

@@ -1,0 +1,16 @@
+# An overload under writes made a replica stop answering
+
+**Found by** the run of the main job at 20 million vectors, and reduced by an independent tester (a model) of spikes.
+
+**How it showed.** Under 9,000 writes/s, 15 s at 3.4 times the capacity left a replica with no timely answer at half of its capacity afterwards.
+
+**Cause.** A search must learn of every write since its position, so its cost grows with its age. Sixteen long searches took turns in 9% of a loop, and so
+aged 176 times faster than they ran. On the pool, a yield gave away a time slice of the kernel after each 0.1 ms, and a parked read kept its position for 3 s. Two costs also
+grew faster than the age: each step of a cell scan went through all changes, and each changed hit through all records. Every stuck search blocked its connection.
+
+**Fix.** [The age of a search is bounded by its own work](../age-of-searches.md), and both costs are incremental.
+
+**Cost.** A long search can wait behind a longer one of its class, and can repeat up to 48 ms of work. In an overload, cheap searches get half of a core beside costly ones.
+
+**Tests.** `keep_the_position_of_a_long_search_young_however_many_wait` and `refuse_a_started_search_before_the_one_ahead_of_it_ends`.
+The existing tests of equal answers under churn cover the incremental lists.
