@@ -86,6 +86,18 @@ impl LinkPool {
             || (self.links.lock().iter()).any(|link| link.is_open_and_silent())
     }
 
+    /// Returns how long a search would wait on the node with the shortest queue.
+    pub fn estimate_queue_delay(&self) -> Duration {
+        let (now, mut min_delay) = (Instant::now(), None::<Duration>);
+        for link in self.links.lock().iter() {
+            match link.inspect_estimator(|estimator| estimator.get_min_queue_delay(now)) {
+                Some(Duration::ZERO) => return Duration::ZERO,
+                delay => min_delay = min_delay.into_iter().chain(delay).min(),
+            }
+        }
+        min_delay.unwrap_or_default()
+    }
+
     /// Returns the cheapest link among those on which a search would wait less than `max_wait`.
     pub fn select_link_below(
         &self,

@@ -115,6 +115,11 @@ impl CostEstimator {
         (self.target.queue_delay, self.queue_delay_time) = (queue_delay, now);
     }
 
+    /// Returns the part of the reported queue that the node cannot have worked off yet.
+    pub fn get_min_queue_delay(&self, now: Instant) -> Duration {
+        (self.target.queue_delay).saturating_sub(now - self.queue_delay_time)
+    }
+
     pub fn record_round_trip(&mut self, round_trip: Duration, now: Instant) {
         (self.round_trip, self.round_trip_time) = (self.round_trip.min(round_trip), now);
     }

@@ -28,6 +28,9 @@ pub struct Arrival {
     pub pipeline_wait: Duration,
     /// About how many requests follow it.
     pub backlog_count: usize,
+    /// Its wait on the node to which a router sends it. That node sees one batch of each connection, so it
+    /// cannot tell an overload of the router from clients that wait for their replies.
+    pub queue_delay: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -129,7 +132,9 @@ impl Admission {
     ) -> Result<Ticket<'_>, CommandError> {
         let (now, mut ticket) = (Instant::now(), self.admit_read(loop_index));
         ticket.deadline = Deadline::new(now - arrival.pipeline_wait, timeout);
-        ticket.check_wait(ticket.deadline, now)?;
+        // That node enforces a `TIMEOUT` itself.
+        let queue_delay = arrival.queue_delay * u32::from(timeout.is_none());
+        ticket.check_wait(ticket.deadline, now + queue_delay)?;
         let (counters, count) = (
             &ticket.event_loop.counters,
             1 + arrival.backlog_count as u64,
@@ -321,5 +326,37 @@ impl Drop for Ticket<'_> {
                 .fetch_add(self.search_count, Relaxed);
             (counters.leaving_client_count).fetch_add(self.search_count.min(1), Relaxed);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::FutureExt;
+
+    #[test]
+    fn refuse_a_routed_search_for_the_queue_of_its_node_only_in_an_overload() {
+        let (admission, queue_delay) = (Admission::new(1), Duration::from_millis(400));
+        let arrival = Arrival {
+            queue_delay,
+            ..Arrival::default()
+        };
+        assert!(admission.admit_search(0, arrival, None).is_ok());
+        assert_eq!(admission.take_backlog_sample().max_wait, queue_delay);
+        admission.publish_load(ReadLoad::default(), true);
+        assert!(admission.admit_search(0, arrival, None).is_err());
+        assert!(admission.admit_search(0, Arrival::default(), None).is_ok());
+    }
+
+    #[tokio::test]
+    async fn refuse_a_started_search_before_the_one_ahead_of_it_ends() {
+        let (admission, queue) = (Admission::new(1), ReadQueue::new(1));
+        let _turn = queue.try_take_turn(1);
+        let ticket = admission.admit_search(0, Arrival::default(), None).unwrap();
+        let mut wait = pin!(ticket.wait_after_start(&queue, 1));
+        assert!((&mut wait).now_or_never().is_none());
+        admission.publish_load(ReadLoad::default(), true);
+        let result = timeout(Duration::from_secs(60), wait).await.unwrap();
+        assert!(matches!(result, Err(CommandError::Timeout(_))));
     }
 }

@@ -60,12 +60,13 @@ impl DeferredReads {
     }
 
     /// Answers the first searches if they have waited too long, and returns a batch of the following
-    /// reads, if any, with the tickets of its searches.
+    /// reads, if any, with the tickets of its searches. It will wait for `queue_delay` on its node.
     pub fn admit_batch<'a>(
         &mut self,
         admission: &'a Admission,
         requester: &mut impl Requester,
         min_position: Position,
+        queue_delay: Duration,
     ) -> Option<(ReadBatch, Vec<Ticket<'a>>)> {
         let (mut reads, mut tickets) = (Vec::with_capacity(self.reads.len()), Vec::new());
         while let Some(read) = self.reads.get_mut(reads.len()) {
@@ -73,6 +74,7 @@ impl DeferredReads {
                 let arrival = Arrival {
                     // The backlog of the first search includes those of the others.
                     backlog_count: read.arrival.backlog_count * usize::from(tickets.is_empty()),
+                    queue_delay,
                     ..read.arrival
                 };
                 match admission.admit_search(requester.get_loop_index(), arrival, search.timeout) {

@@ -80,7 +80,7 @@ impl ForwardingSession {
         };
         let Some((batch, tickets)) =
             self.deferred
-                .admit_batch(&server.admission, requester, position)
+                .admit_batch(&server.admission, requester, position, Duration::ZERO)
         else {
             return Ok(false);
         };

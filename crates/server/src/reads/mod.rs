@@ -81,6 +81,7 @@ pub fn measure_arrival(requester: &impl Requester, request: &ReadRequest) -> Arr
     Arrival {
         pipeline_wait: requester.get_newest_arrival_time() - requester.get_arrival_time(),
         backlog_count: (requester.get_backlog_bytes().checked_div(request_bytes)).unwrap_or(0),
+        queue_delay: Duration::ZERO,
     }
 }
 

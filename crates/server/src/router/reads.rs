@@ -78,9 +78,13 @@ impl RoutedReads {
                 return Ok(());
             }
         };
-        let Some((mut batch, tickets)) =
-            (self.deferred).admit_batch(&server.admission, requester, position)
-        else {
+        let links = &server.forwarding.event_loops[requester.get_loop_index()].links;
+        let Some((mut batch, tickets)) = (self.deferred).admit_batch(
+            &server.admission,
+            requester,
+            position,
+            links.estimate_queue_delay(),
+        ) else {
             return Ok(());
         };
         let (start_time, mut is_reserved) = (Instant::now(), false);
