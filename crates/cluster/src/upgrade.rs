@@ -1,6 +1,6 @@
 //! Raises the cluster version, and passes the applied one to the writers of files and connections.
 //!
-//! Invariant: the version rises only by an operator's command, and only while every voter and every
+//! Invariant: after the first record, the version rises only by an operator's command, and only while every voter and every
 //! connected read replica and router supports it. Until then each of them can be rolled back.
 
 use crate::Node;
@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_model::{ClusterVersion, CommandError, NodeAddress, NodeStatus};
-use vecgraft_store::Maintenance;
+use vecgraft_store::{Maintenance, Store};
 use vecgraft_transport::{OutdatedPeer, Service};
 
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -19,6 +19,15 @@ const STATE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_LISTED_PEER_COUNT: usize = 10;
 
 impl Context {
+    /// A new cluster has no former release to return to. So its first record has the latest version that
+    /// the connected nodes support, among which are the voters that have just formed it.
+    pub fn select_initial_version(&self, store: &Store) -> Option<Maintenance> {
+        let peers = self.config.transport.list_outdated_peers();
+        let version =
+            (peers.iter().map(|peer| peer.max_version)).fold(ClusterVersion::RELEASED, Ord::min);
+        (store.get_cursor().position.0 == 0).then_some(Maintenance::RaiseClusterVersion(version))
+    }
+
     /// Records that this node has applied a record of `version`, or has stored that earlier.
     pub fn record_cluster_version(&self, version: ClusterVersion) {
         if version > *self.cluster_version.borrow() {
@@ -57,7 +66,8 @@ impl Node {
         if version <= store.get_cluster_version() {
             return Ok(version);
         }
-        let outdated_peers = context.config.transport.list_outdated_peers();
+        let mut outdated_peers = context.config.transport.list_outdated_peers();
+        outdated_peers.retain(|peer| peer.is_dialer);
         check_support(version, &nodes, &outdated_peers).map_err(CommandError::Invalid)?;
         (check_voters(context, version).await).map_err(CommandError::Invalid)?;
         (context.writes).push_maintenance(Maintenance::RaiseClusterVersion(version));

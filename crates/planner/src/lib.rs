@@ -545,10 +545,6 @@ impl BatchPlan<'_> {
                 // No write is accepted until this record is applied.
                 self.limits.graph_timeout = self.limits.graph_timeout.and(Some(Duration::ZERO));
                 let parent_position = self.position;
-                // A new cluster has no former release to return to.
-                if parent_position == Position::default() {
-                    self.edit_catalog().cluster_version = vecgraft_model::ClusterVersion::RELEASED;
-                }
                 self.edit_catalog().lineage.push_leadership(Leadership {
                     nonce,
                     parent_position,
@@ -567,6 +563,10 @@ impl BatchPlan<'_> {
             &Maintenance::RaiseClusterVersion(version) => {
                 if version > self.overlay.catalog.cluster_version {
                     self.edit_catalog().cluster_version = version;
+                }
+                // The first version shares the position of the first leadership, which follows it.
+                if self.position == Position::default() {
+                    return;
                 }
             }
             Maintenance::Calibration(calibration) => {

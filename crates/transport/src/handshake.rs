@@ -175,7 +175,7 @@ impl Transport {
         self.versions.raise_min_version(version);
     }
 
-    /// Returns an entry for each open, accepted connection whose dialer lacks this process's latest version.
+    /// Returns an entry for each open connection whose peer lacks this process's latest version.
     pub fn list_outdated_peers(&self) -> Vec<Arc<OutdatedPeer>> {
         self.versions.list_outdated_peers()
     }
@@ -255,6 +255,8 @@ impl Transport {
             connection.send(&self.create_hello()).await?;
             let hello: Hello = connection.receive().await?;
             check_cluster_name(self.get_cluster_name(), hello.cluster_name.as_deref())?;
+            let name = hello.advertised_address.as_deref().unwrap_or(address);
+            self.register_if_outdated(&mut connection, name.to_owned(), false);
             Ok((connection, hello.advertised_address))
         })
         .await
@@ -309,16 +311,20 @@ impl Transport {
         drop(peer.permit);
         let hello: Hello = limit_handshake(connection.receive()).await?;
         check_cluster_name(self.get_cluster_name(), hello.cluster_name.as_deref())?;
-        if connection.version < self.versions.get_range().max {
-            connection.outdated_peer = Some(
-                self.versions.register_peer(OutdatedPeer {
-                    name: (hello.advertised_address)
-                        .unwrap_or_else(|| format!("a router on {peer_host}")),
-                    max_version: connection.version,
-                }),
-            );
-        }
+        let name = (hello.advertised_address).unwrap_or_else(|| format!("a router on {peer_host}"));
+        self.register_if_outdated(&mut connection, name, true);
         Ok(connection)
+    }
+
+    fn register_if_outdated(&self, connection: &mut PeerConnection, name: String, is_dialer: bool) {
+        let max_version = connection.version;
+        connection.outdated_peer = (max_version < self.versions.get_range().max).then(|| {
+            (self.versions).register_peer(OutdatedPeer {
+                name,
+                max_version,
+                is_dialer,
+            })
+        });
     }
 
     /// With TLS, `step` has two round trips.
@@ -514,6 +520,17 @@ mod tests {
                     assert_eq!(version, expected, "ranges {ranges:?}");
                 }
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn list_an_outdated_peer_whichever_side_has_dialed() {
+        for (ranges, is_dialer) in [([(4, 5), (4, 4)], false), ([(4, 4), (4, 5)], true)] {
+            let connections = connect_transports(ranges.map(create_versioned_transport)).await;
+            let peers = [connections.0, connections.1].map(|own| own.unwrap().outdated_peer);
+            let peers = peers.iter().flatten();
+            let peers = Vec::from_iter(peers.map(|peer| (peer.max_version.0, peer.is_dialer)));
+            assert_eq!(peers, [(4, is_dialer)]);
         }
     }
 

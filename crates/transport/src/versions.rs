@@ -32,12 +32,14 @@ impl fmt::Display for VersionRange {
     }
 }
 
-/// A node or a router that has connected to this process, and has an earlier release.
+/// A node or a router that is connected to this process, and has an earlier release.
 #[derive(Debug)]
 pub struct OutdatedPeer {
     /// The advertised address of a node, or a description of a router.
     pub name: String,
     pub max_version: ClusterVersion,
+    /// If false, this process may keep the connection unread after the peer has exited.
+    pub is_dialer: bool,
 }
 
 pub(crate) struct PeerVersions {

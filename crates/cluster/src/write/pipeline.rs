@@ -141,6 +141,7 @@ impl<'a> Pipeline<'a> {
         let batch = Batch {
             maintenance: new_cluster
                 .into_iter()
+                .chain(context.select_initial_version(&pipeline.store))
                 .chain([leadership])
                 .chain(skip)
                 .collect(),
