@@ -15,6 +15,8 @@
 //! the primary after the router last saw its client wait. A confirmation on a link that the router has
 //! replaced has no effect.
 
+#[cfg(test)]
+mod cluster_simulation;
 mod messages;
 mod prepared;
 mod queue;

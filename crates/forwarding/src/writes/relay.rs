@@ -20,7 +20,7 @@ use vecgraft_transport::{Packed, PeerConnection, Transport, TransportError};
 /// Between checks of the timeouts, and between links.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// How long a former primary may take to send the outcomes that it owes.
-const SETTLE_TIMEOUT: Duration = Duration::from_millis(500);
+pub(super) const SETTLE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct WriteRelay<Client> {
     queue: Mutex<WriteQueue<Client>>,
