@@ -28,10 +28,7 @@ A timed-out client closes and writes again, perhaps through another router. Only
 | Send the time of the router's look at the socket, in the primary's clock | It needs a mapping of clocks, and a write to a paused primary has an unknown outcome. |
 | **The primary holds the write, and the router confirms it** | It costs a round trip, for all waiting writes together. An unconfirmed write is known not to be applied, so it can wait for the next primary. It replaces the barrier and the table of fences. |
 
-The primary asks again if another connection has written a key since it last asked. Repeating that without a bound starves a hot key: at 50,000 Zipf writes/s
-and a round trip of 2 ms, the hottest key would pass about once in 1,000 rounds (computed). Reserving the key would be exact, but would make direct writers wait for a
-router. So the second timely confirmation is accepted. What remains is a client that times out and writes again during the one-way trip of that confirmation, on a key
-that a third connection also writes. A FIN that is delayed as long has the same effect on a direct connection.
+0.4.0 asked again after a conflict, and accepted the second confirmation, because a hot key would otherwise starve. That lost writes, and [reservations](key-reservations.md) replaced it.
 
 A new link carries a higher epoch, which ends the old one under the lock of its submissions. So no timeout decides the order of a router's writes.
 

@@ -1,6 +1,6 @@
 # A failover ends ioredis 5 and iovalkey with `failoverDetector`
 
-Found by an independent check: clients and connectors. It is open, and 0.2.0 has it too.
+Found by an independent check: clients and connectors. 0.2.0 to 0.4.0 have it.
 
 **How it showed.** With `failoverDetector: true`, which is not the default, both clients had the status `end` after the primary was killed, in 3 of 3 runs. ioredis 6 resumed, and so did all three against Redis Sentinel.
 
@@ -11,4 +11,10 @@ Found by an independent check: clients and connectors. It is open, and 0.2.0 has
 - Naming the old primary during an election. Clients with default settings would then connect to a paused primary and wait without a timeout, and a node in a minority would keep them from asking the next one. That is [bug 63](63-clients-stay-on-former-primary.md) again.
 - Publishing the event after the client's longest retry interval, 1 s. That doubles the failover time of every client that relies on the event.
 
-**Test.** `test_follow_a_failover_with_the_failover_detector` in `tests/clients/test_node_clients.py`, an expected failure.
+**Fix.** The second option, only for a subscriber that can be such a detector: it subscribes to nothing but `+switch-master`, and has no library name or that of ioredis. iovalkey sends none.
+
+**Cost.** Such a client leaves a paused primary 1.5 s later.
+
+**The same kind.** By its source, Lettuce connects to a Sentinel that was down at its start only after `+sentinel`, or `-sdown` for a Sentinel. Nodes now publish both. Lettuce itself was not run.
+
+**Tests.** `test_follow_a_failover_with_the_failover_detector` in `tests/clients/test_node_clients.py`, and `crates/server/src/sentinel/events.rs`.

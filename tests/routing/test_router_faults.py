@@ -4,6 +4,7 @@ import contextlib
 import os
 import re
 import select
+import signal
 import socket
 import time
 from collections import Counter
@@ -365,7 +366,7 @@ def test_fail_no_request_during_rolling_restarts(cluster: Cluster, round_trip_s:
     proxies = cluster.start_proxied_voters()
     for proxy in proxies.values():
         proxy.round_trip_s = round_trip_s
-    router = start_router(cluster, *proxies.values())
+    router, idle_router = (start_router(cluster, *proxies.values()) for _ in range(2))
     counts, reply_times = [0] * WRITER_COUNT, [[] for _ in range(WRITER_COUNT)]
 
     def increment_and_read(index: int, client: RawClient) -> bool:
@@ -378,12 +379,22 @@ def test_fail_no_request_during_rolling_restarts(cluster: Cluster, round_trip_s:
     with run_clients(router, WRITER_COUNT, increment_and_read):
         for _ in range(ROLLING_RESTART_COUNT):
             primary = cluster.wait_for_primary()
-            assert primary.terminate() == 0
+            primary.send_signal(signal.SIGTERM)
+            # Its link is idle until the handover has ended, and is then used as the primary exits.
+            wait_until(partial(has_handed_over, primary), "the handover")
+            assert idle_router.execute("DEL", "absent") == 0
+            assert primary.wait_for_exit() == 0
             primary.start()
             wait_until(lambda: all(map(sees_three_voters, proxies)), "three voting voters")
     max_gap_s = max(end - start for times in reply_times for start, end in pairwise(times))
     print(f"longest gap: {max_gap_s:.3f} s")
     assert max_gap_s < 4
+
+
+def has_handed_over(node: Node) -> bool:
+    with contextlib.suppress(redis.ConnectionError):
+        return not node.is_primary()
+    return True
 
 
 def sees_three_voters(voter: Node) -> bool:
@@ -441,17 +452,17 @@ def test_fail_no_read_when_replicas_without_vectors_lose_their_holder(cluster: C
     primary, replicas, router, proxy = start_separable_cluster(cluster, vector_storage="remote")
     expected_vectors = [primary.execute("HGET", key, "v") for key in ("d:1", "d:2")]
 
-    def read_vectors() -> bool:
+    def read_vectors() -> None:
         with RawClient(router.port) as client:
             client.send_bytes(b"MULTI\nHGET d:1 v\nHGET d:2 v\nEXEC\n")
-            return bool([client.read_reply() for _ in range(4)][-1] == expected_vectors)
+            assert [client.read_reply() for _ in range(4)][-1] == expected_vectors
 
     def count_reads() -> int:
         return sum(get_statistic(replica, "read_count") for replica in replicas)
 
     def has_used_a_replica() -> bool:
         read_count = count_reads()
-        assert read_vectors()
+        read_vectors()
         return count_reads() > read_count
 
     wait_until(has_used_a_replica, "a read on a replica")
@@ -459,7 +470,7 @@ def test_fail_no_read_when_replicas_without_vectors_lose_their_holder(cluster: C
     # The router tries a node again once it has forgotten its latency.
     end_time = time.monotonic() + 2
     while time.monotonic() < end_time:
-        assert read_vectors()
+        read_vectors()
 
 
 def test_write_nothing_to_a_primary_whose_successor_is_unreachable(cluster: Cluster) -> None:

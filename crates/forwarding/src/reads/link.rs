@@ -102,6 +102,10 @@ impl ReadLink {
         self.shared.state.lock().silence.is_some()
     }
 
+    pub(super) fn has_all_vectors(&self) -> bool {
+        self.shared.state.lock().estimator.target.has_all_vectors
+    }
+
     pub(super) fn is_open_and_silent(&self) -> bool {
         let state = self.shared.state.lock();
         (state.silence.as_ref()).is_some_and(SilenceDetector::is_silent)

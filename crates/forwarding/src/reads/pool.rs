@@ -81,6 +81,10 @@ impl LinkPool {
         self.links.lock().iter().any(|link| link.is_connected())
     }
 
+    fn has_node_with_all_vectors(&self) -> bool {
+        self.links.lock().iter().any(|link| link.has_all_vectors())
+    }
+
     fn has_silent_node(&self) -> bool {
         self.has_silent_node.load(Relaxed)
             || (self.links.lock().iter()).any(|link| link.is_open_and_silent())
@@ -151,10 +155,10 @@ impl LinkPool {
                 let behind_cost = policy.behind_cost
                     * u32::from(estimator.may_lack_position(min_position))
                     * (1 + u32::from(lagging_node == Some(estimator.target.identity)));
-                let may_lack_holder = estimator.lacks_holder(now)
-                    || (policy.needs_all_vectors && !estimator.target.has_all_vectors);
-                let added_cost = behind_cost + 2 * PROHIBITIVE_COST * u32::from(may_lack_holder);
-                Some(estimator.estimate_cost(min_position, now) + added_cost.as_secs_f32())
+                let holder_cost = 2 * PROHIBITIVE_COST * u32::from(estimator.lacks_holder(now));
+                let added_cost = (behind_cost + holder_cost).as_secs_f32();
+                (estimator.target.has_all_vectors || !policy.needs_all_vectors)
+                    .then(|| estimator.estimate_cost(min_position, now) + added_cost)
             };
             batch.routing_wait = now - start_time;
             let remaining_time = (batch.reads[0].timeout).map_or(Duration::MAX, |timeout| {
@@ -198,6 +202,11 @@ impl LinkPool {
                     if reply.end == BatchEnd::Behind {
                         tried_nodes.retain(|node| *node != identity);
                         lagging_node = Some(identity);
+                    }
+                    if reply.lacks_holder() && self.has_node_with_all_vectors() {
+                        attempts.retain(|attempt| attempt.link.has_all_vectors());
+                        has_running_attempt &= !attempts.is_empty();
+                        policy.require_all_vectors(start_time.elapsed());
                     }
                     reply.has_waited_for_data |= attempt_time > start_time + DATA_WAIT_THRESHOLD;
                     policy.handle_reply(reply, start_time.elapsed())

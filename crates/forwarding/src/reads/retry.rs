@@ -8,8 +8,6 @@ use vecgraft_model::{CommandError, Position};
 
 /// The longest search for a node that can answer. It is below the 5 s socket timeout of redis-py.
 const ROUTING_TIMEOUT: Duration = Duration::from_secs(3);
-/// What is at least left of it after a node has waited in vain for a holder.
-const FALLBACK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The wait for a position doubles up to this with each node that is behind.
 const MAX_POSITION_TIMEOUT: Duration = Duration::from_millis(320);
 /// Exceeds the cost of any node that has the position and the vectors.
@@ -50,10 +48,13 @@ impl RetryPolicy {
         }
     }
 
+    /// Call it when a node has reached no holder, and the router reaches one.
+    pub fn require_all_vectors(&mut self, elapsed: Duration) {
+        self.needs_all_vectors = true;
+        self.timeout = self.timeout.max(elapsed + ROUTING_TIMEOUT);
+    }
+
     pub fn handle_reply(&mut self, reply: BatchReply, elapsed: Duration) -> RetryDecision {
-        if reply.lacks_holder() && !std::mem::replace(&mut self.needs_all_vectors, true) {
-            self.timeout = self.timeout.max(elapsed + FALLBACK_TIMEOUT);
-        }
         self.last_error = Some(match reply.end {
             BatchEnd::Behind if reply.outcomes.is_empty() => {
                 self.position_timeout = (2 * self.position_timeout).min(MAX_POSITION_TIMEOUT);

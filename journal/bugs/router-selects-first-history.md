@@ -1,0 +1,22 @@
+# A new router took the history of its first address
+
+**Found by** an independent tester (a model): histories under faults.
+
+**How it showed.** A router that started beside a lone primary on an old disk wrote to it, although a replica reported the lost writes. Beside a fenced voter, it refused the healthy cluster for good.
+
+**Cause.** The view changed only to a history that continued or superseded its own. Of two that had diverged without a force, it kept the one that sorted first.
+
+**Fix.** One of two such histories began on an old disk. The view ranks them, at its start and later, by these in order:
+
+1. The one that stayed longer in their last shared leadership. That is proof, unless the disk was copied while its node was stopped.
+2. The one that several voters serve.
+3. One that has been served or is still reported.
+4. The one without a primary, because a primary loses only its own past. A running router does not apply this to several voters.
+
+The first attempt took a read replica that does not serve for evidence. But a fenced voter reports itself as one, with the current voters.
+
+A tie remains between two groups of several voters whose disks were all copied at one stop. A running router then keeps its history until it restarts.
+
+**Cost.** A connection that has seen the history that the router leaves gets one `ERR`.
+
+**Tests.** `crates/forwarding/src/nodes/view_tests.rs`, and `crates/forwarding/src/writes/cluster_simulation`.

@@ -1,0 +1,1 @@
+# Reserving the keys of routed writes
