@@ -152,7 +152,7 @@ impl Node {
                 });
             });
         }
-        let write_ids = (round.new_writes.iter()).map(|request| WriteId::decode_request(request));
+        let write_ids = (round.new_writes.iter()).map(WriteId::decode_request);
         let new_writes = write_ids.map(|write_id| (write_id, create_scope(write_id)));
         (server.prepared).end_round(new_writes, round.validity, || now);
         let decided_count = usize::from(is_accepted) * round.decisions.len();
