@@ -7,7 +7,8 @@
 **Cause.** A node sees one batch of each routed connection, which looks like clients that wait for their replies, and the router knew only the wait in its own pipelines.
 A search that waited for a costlier class was checked only when its turn came. A yield on the pool counted toward no share.
 
-**Fix.** A router adds the shortest queue that its nodes report to a search's wait. A flag in the batch would let the node decide, but needs a new cluster version.
+**Fix.** A router adds the shortest queue that its nodes report to a search's wait. That alone left no answer timely: what it admits while it checks every 2 s
+whether the overload lasts stayed queued. So it now withdraws those searches. A flag in the batch would let the node decide, but needs a new cluster version.
 A waiting search is checked every 50 ms. A pool thread runs in proportion to its last pause. See also [the age of searches](../age-of-searches.md).
 
-**Tests.** `refuse_a_routed_search_for_the_queue_of_its_node_only_in_an_overload` and `refuse_a_started_search_before_the_one_ahead_of_it_ends`.
+**Tests.** `withdraw_a_queued_routed_search_when_an_overload_begins`, `refuse_a_routed_search_for_the_queue_of_its_node_only_in_an_overload` and `refuse_a_started_search_before_the_one_ahead_of_it_ends`.

@@ -17,7 +17,7 @@ const MAX_SUSPENDED_COUNT: u32 = 32;
 const MAX_LONG_COUNT: u32 = 16;
 /// A read that mostly waits for the disk or a holder takes one permit, and any other takes a core's.
 pub(super) const PERMITS_PER_CORE: u32 = 4;
-/// How often a read that waits for a costlier class checks its deadline, and whether its client has left.
+/// How often a read that waits for a costlier class or on another node checks its deadline, and whether its client has left.
 pub(super) const CLASS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The position of a search in its connection's input.
@@ -102,6 +102,8 @@ pub struct Ticket<'a> {
     /// The search and those that follow it on its connection. Zero for another read.
     search_count: u64,
     is_finished: bool,
+    /// When a routed search should begin on its node, if that is too late for an overload.
+    late_turn_time: Option<Instant>,
 }
 
 impl Admission {
@@ -135,6 +137,7 @@ impl Admission {
         // That node enforces a `TIMEOUT` itself.
         let queue_delay = arrival.queue_delay * u32::from(timeout.is_none());
         ticket.check_wait(ticket.deadline, now + queue_delay)?;
+        ticket.late_turn_time = (queue_delay > CLASS_POLL_INTERVAL).then(|| now + queue_delay);
         let (counters, count) = (
             &ticket.event_loop.counters,
             1 + arrival.backlog_count as u64,
@@ -154,6 +157,7 @@ impl Admission {
             deadline: Deadline::new(Instant::now(), Some(Duration::ZERO)),
             search_count: 0,
             is_finished: false,
+            late_turn_time: None,
         }
     }
 
@@ -254,6 +258,21 @@ impl Ticket<'_> {
         (timeout_at(end_time.into(), read).await).map_err(|_| self.record_expiry(end_time))
     }
 
+    /// Drops `routing` if an overload begins while the search should still be in the queue of its node.
+    pub async fn run_until_refusal<Output>(
+        &self,
+        routing: impl Future<Output = Output>,
+    ) -> Result<Output, CommandError> {
+        let mut routing = pin!(routing);
+        while let Some(turn_time) = self.late_turn_time.filter(|&time| Instant::now() < time) {
+            self.check_wait(self.deadline, turn_time)?;
+            if let Ok(output) = timeout(CLASS_POLL_INTERVAL, &mut routing).await {
+                return Ok(output);
+            }
+        }
+        Ok(routing.await)
+    }
+
     /// Fails after the end of the `TIMEOUT`.
     pub(super) fn check_end_time(&self) -> Result<(), CommandError> {
         let end_time = (self.deadline.get_end_time()).filter(|time| *time <= Instant::now());
@@ -346,6 +365,21 @@ mod tests {
         admission.publish_load(ReadLoad::default(), true);
         assert!(admission.admit_search(0, arrival, None).is_err());
         assert!(admission.admit_search(0, Arrival::default(), None).is_ok());
+    }
+
+    #[tokio::test]
+    async fn withdraw_a_queued_routed_search_when_an_overload_begins() {
+        let admission = Admission::new(1);
+        let arrival = Arrival {
+            queue_delay: Duration::from_secs(600),
+            ..Arrival::default()
+        };
+        let ticket = admission.admit_search(0, arrival, None).unwrap();
+        let mut routing = pin!(ticket.run_until_refusal(std::future::pending::<()>()));
+        assert!((&mut routing).now_or_never().is_none());
+        admission.publish_load(ReadLoad::default(), true);
+        let result = timeout(Duration::from_secs(60), routing).await.unwrap();
+        assert!(matches!(result, Err(CommandError::Timeout(_))));
     }
 
     #[tokio::test]

@@ -89,7 +89,10 @@ impl RoutedReads {
         };
         let (start_time, mut is_reserved) = (Instant::now(), false);
         loop {
-            let mut reply = fetch_reply(server, requester, &batch).await?;
+            // Only the first read is refused, so it must be a search.
+            let ticket =
+                (tickets.first()).filter(|_| !is_reserved && tickets.len() == batch.reads.len());
+            let mut reply = fetch_reply(server, requester, &batch, ticket).await?;
             if let Some(error) = reply.lost_position_error.take()
                 && let Some(Ok(result)) = reply.outcomes.first()
             {
@@ -159,8 +162,21 @@ async fn fetch_reply(
     server: &Server<Router>,
     requester: &mut impl Requester,
     batch: &ReadBatch,
+    ticket: Option<&Ticket<'_>>,
 ) -> Result<BatchReply, CloseReason> {
-    let routing = route_batch(server, requester.get_loop_index(), batch.clone());
+    let loop_index = requester.get_loop_index();
+    let routing = async {
+        let routing = route_batch(server, loop_index, batch.clone());
+        let Some(ticket) = ticket else {
+            return routing.await;
+        };
+        (ticket.run_until_refusal(routing).await).unwrap_or_else(|error| {
+            Ok(BatchReply {
+                outcomes: vec![Err(error)],
+                ..BatchReply::default()
+            })
+        })
+    };
     let is_contended = server.admission.is_overloaded();
     let result = (requester.wait_for(WaitReason::Execution { is_contended }, routing)).await?;
     let reply = result.unwrap_or_else(|error| {
