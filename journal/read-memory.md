@@ -28,6 +28,7 @@ a compiled query and the fields of a hash. A charge follows the read's peak, bec
 - **Estimates that were harmless became refusals.** A page reserved its extrapolated size at once, up to 256 MiB after one large first hit; it now grows eightfold at most.
   A read's cache of vectors from the disk is limited to 1/32 of the budget.
 - **Parsed queries.** Charging them to their clients evicted 420 of 500, and the evictions counted as an overload, so 4 were answered. A large query now waits as text.
+  Those of routers have a bound of their own, so that large reads do not get them refused.
 
 ## Cost
 

@@ -11,4 +11,7 @@ A search that waited for a costlier class was checked only when its turn came. A
 whether the overload lasts stayed queued. So it now withdraws those searches. A flag in the batch would let the node decide, but needs a new cluster version.
 A waiting search is checked every 50 ms. A pool thread runs in proportion to its last pause. See also [the age of searches](../age-of-searches.md).
 
+**Result.** Unconfirmed: the machine had a load average of 300 to 500. With the withdrawal, the slowest routed answer fell from 18 s to 1.8 s, and timely
+answers rose from 0 to 0.18 of the capacity, where 0.6 is expected.
+
 **Tests.** `withdraw_a_queued_routed_search_when_an_overload_begins`, `refuse_a_routed_search_for_the_queue_of_its_node_only_in_an_overload` and `refuse_a_started_search_before_the_one_ahead_of_it_ends`.

@@ -11,7 +11,7 @@ changed document, a client was charged for the text of a query and not for its p
 **Fix.** The allocator [counts each read](../read-memory.md). Statistics keep sums instead of a row for each changed document. The parser's allocations are
 measured. Kept buffers are bounded in bytes.
 
-**Cost.** Unused capacity now counts, so a read close to the budget can get `OOM` where it was answered. In `MULTI`, every command then gets it.
+**Cost.** Unused capacity now counts, so a read close to the budget can get `OOM` where it was answered. In `MULTI`, the reply to `EXEC` is then that error.
 
 **Tests.** `crates/store/tests/read_memory.rs` compares the heap with the charge and with random budgets, for every kind of read at 4, 48 and 256 shards.
 The last three tests of `tests/server/test_read_memory.py`, and `keep_the_latest_buffers_within_the_bound_of_the_list`.

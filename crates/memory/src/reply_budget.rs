@@ -16,8 +16,6 @@ use vecgraft_model::CommandError;
 
 /// A reply is charged in multiples of this size, so a small one touches no shared memory.
 pub(crate) const STEP_BYTES: usize = 1 << 20;
-/// A query of about 100 terms.
-const MAX_EXEMPT_REQUEST_BYTES: usize = 16 << 10;
 /// The budget is contended once more than its size divided by this is charged.
 const CONTENDED_BUDGET_DIVISOR: usize = 8;
 
@@ -160,15 +158,6 @@ impl ReplyCharge {
     pub fn for_encoding(reply_bytes: usize) -> Result<Self, CommandError> {
         let mut charge = Self::default();
         charge.grow_to(reply_bytes)?;
-        Ok(charge)
-    }
-
-    /// Charges a parsed request. Any number of them can wait, so only a small one is exempt.
-    pub fn for_request(request_bytes: usize) -> Result<Self, CommandError> {
-        let mut charge = Self::default();
-        if request_bytes > MAX_EXEMPT_REQUEST_BYTES {
-            charge.try_grow_to(request_bytes, 0)?;
-        }
         Ok(charge)
     }
 

@@ -10,7 +10,7 @@ use crate::reply_shape::ReplyShape;
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
 use crate::server::Server;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use tokio::task::JoinHandle;
 use vecgraft_forwarding::{
@@ -20,10 +20,43 @@ use vecgraft_model::{
     CommandError, DataCommand, Position, ReadCommand, Reply, SearchResponse, TransactionResult,
 };
 use vecgraft_protocol::RespVersion;
-use vecgraft_store::{ReplyCharge, measure_held_bytes};
+use vecgraft_store::{ReplyCharge, get_reply_budget, measure_held_bytes};
 
 /// A batch starts no further read after this time, so that slow reads do not hold back finished ones.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(10);
+
+/// A query of about 100 terms.
+const MAX_EXEMPT_REQUEST_BYTES: usize = 16 << 10;
+
+static PARSED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// The share of a parsed request, which no connection of this node is charged for. Running reads can fill
+/// their budget at any time, so these have one of their own.
+struct RequestCharge(usize);
+
+impl RequestCharge {
+    fn charge_bytes(byte_count: usize) -> Result<Self, CommandError> {
+        let max_bytes = get_reply_budget();
+        if byte_count <= MAX_EXEMPT_REQUEST_BYTES {
+            return Ok(Self(0));
+        }
+        let add_bytes = |old_bytes| Some(old_bytes + byte_count).filter(|&sum| sum <= max_bytes);
+        match PARSED_BYTES.fetch_update(Relaxed, Relaxed, add_bytes) {
+            Ok(_) => Ok(Self(byte_count)),
+            Err(_) => Err(CommandError::OutOfMemory(format!(
+                "a request that needs {byte_count} bytes and the other routed ones exceed --max-client-memory {max_bytes}"
+            ))),
+        }
+    }
+}
+
+impl Drop for RequestCharge {
+    fn drop(&mut self) {
+        if self.0 > 0 {
+            PARSED_BYTES.fetch_sub(self.0, Relaxed);
+        }
+    }
+}
 
 pub(super) struct LinkReader {
     pub server: Arc<Server>,
@@ -170,9 +203,9 @@ impl BatchRequester {
     }
 }
 
-fn parse_charged_read(read: &ForwardedRead) -> Result<(ReadRequest, ReplyCharge), CommandError> {
+fn parse_charged_read(read: &ForwardedRead) -> Result<(ReadRequest, RequestCharge), CommandError> {
     let (request, parsed_bytes) = measure_held_bytes(|| parse_read(read));
-    Ok((request?, ReplyCharge::for_request(parsed_bytes)?))
+    Ok((request?, RequestCharge::charge_bytes(parsed_bytes)?))
 }
 
 fn parse_read(read: &ForwardedRead) -> Result<ReadRequest, CommandError> {
