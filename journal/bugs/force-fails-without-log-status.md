@@ -18,6 +18,7 @@ A second reading found no way for it to serve that entry. Avoiding the cost need
 entries and is dropped at a refusal, which was not built.
 
 That cost was later reproduced in two ways. With a damaged log entry, the check of the log's tail came after the commit, and so checked nothing. It now comes first.
-With a damaged vector file the cost remains, since only the verification finds that. The other voters keep every acknowledged write, and the node's `detail` wrongly suspects their disks.
+A damaged vector file shows only in the verification. The voter now lowers its commit index again when it drops that store, which has never served, and takes its history from the checkpoint.
+The cost remains only if the verification passes and a primary returns before the command's second survey.
 
 **Tests.** `test_force_a_voter_whose_log_status_is_invalid` and `test_commit_no_entry_in_a_force_that_damage_prevents` in `tests/storage/test_only_copy.py`.

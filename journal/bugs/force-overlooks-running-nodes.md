@@ -10,12 +10,14 @@
 
 | Outcome | Without `DISCARD` |
 |---|---|
-| No host, no process, or another cluster name | Absent |
+| No host, no process, or another cluster name with the same password | Absent |
 | Another version, password or TLS setting, a missing name, or a failed log | Refused |
 | The host accepts the connection, but nothing answers | The force waits for 10 s. It is then refused for a voter, and goes on for a read replica. |
 | Absent, but named by an earlier comparison of this process | Refused |
 
 A hung read replica holds no write that was promised there, and one of hundreds should not turn each force into a `DISCARD`. `INIT` waits for such nodes too.
+
+The first version reported such a node before it had compared the logs of the others, so its advice to `DISCARD` hid their writes. An independent tester (a model) found that.
 
 **Cost.** A force beside a hung primary, or a proxy that accepts connections for a lost one, takes 10 s and then needs `DISCARD` or the end of that process.
 

@@ -10,8 +10,10 @@
 | The earlier of two siblings wrote past the start of the later | Only the clock separated them | A primary that meets a sibling records the sibling's positions in its header. A force records those of each reached node with other writes, which covers old disks too. |
 | Nine forces | The header dropped the oldest of eight ranges | It holds 64, and merges the oldest two |
 
+**What failed.** The first version merged all ranges, and took them for unused. A sibling that had recorded the other's positions first then hid its own. An independent tester (a model) found that; only the latest force's range counts as unused now.
+
 **Cost.** A position that two writes can have had gets the error although one of them is kept. That includes the last writes of a restarted follower whose commit index lagged. A header grows by up to 18 bytes for each of 64 forces.
 
 **What remains.** Until two siblings meet, each has the messages of a single force, and cannot know the other's positions.
 
-**Tests.** `tests/failover/test_abandoned_positions.py`; `forget_no_skipped_position_after_any_number_of_forces`.
+**Tests.** `tests/failover/test_abandoned_positions.py`; the unit tests of `ancestry.rs`.

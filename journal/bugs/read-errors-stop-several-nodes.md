@@ -23,7 +23,9 @@ reload runs, and then cancels it. The follower used to take every dropped store 
 **Rejected.** Treating the error as damage at once: after a short outage of shared storage, all voters would set their intact logs aside.
 Returning from the wait for a snapshot to a reload: the node would have to withdraw its request to follow, in the middle of formations.
 
-**The second is open.** Its fix [lost acknowledged writes](read-error-at-start-loses-log.md), and was undone.
+**Fix of the second.** A first one [lost acknowledged writes](read-error-at-start-loses-log.md), and was undone. The present one needs a proof that the file is redundant (`damaged_log.rs`).
+The node moves it aside only if a primary whose history continues the node's checkpoint is confirmed by a quorum, and either has other voters or has kept running since that checkpoint.
+The node runs no consensus yet, so it is no part of that quorum. Without such a primary it still exits and changes no file; that includes one of two voters, and a restart of all.
 
 **Cost.** A node with a permanent read error begins its sync 2 to 4 s later.
 
@@ -33,4 +35,4 @@ fails for good just then.
 Two later checks on real processes lost no write, and all voters returned: 12 seeds of shared read errors with a restart of the primary before, during or after
 their end, and 6 seeds of 60 s in which each voter's errors came and went between kills.
 
-**Tests.** `tests/storage/test_unreadable_files.py`, with expected failures for the second bug, and two in `crates/lifecycle/src/tests.rs`.
+**Tests.** `tests/storage/test_unreadable_files.py`, and two in `crates/lifecycle/src/tests.rs`.

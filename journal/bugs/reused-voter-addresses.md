@@ -6,12 +6,15 @@
 
 **Cause.** A formation waited for no address that the disk knew as a former voter. A run that ends before the second addition has the same disk, flags and messages, and was required to start alone. That requirement was a choice, and it cost acknowledged writes.
 
-**Fix** (`veto.rs`). If the log's voters are half of `--voters` or fewer, they wait until the other addresses answer. With more, the flag's voters would have more old disks than the fault model allows, so two or three voters still restart without a removed one. Nor does a group wait of which one process has kept running.
+**Fix** (`veto.rs`). If half of `--voters` or fewer are among the log's voters, they wait until the other addresses answer. With more, the flag's voters would have more old disks than the fault model allows, so two or three voters still restart without a removed one. Nor does a group wait of which one process has kept running.
 
 **Rejected.** Recognizing the directory by its inode or times: a restored volume has the same ones. A grace period after the force: an image from that period would lead alone.
 
 **Cost.** The other run waits too, and no rule can separate the two. A forced or shrunk lone primary that restarts with its former `--voters` while those are down needs a shorter flag, or `FAILOVER FORCE`; `detail` says so.
-The tester's check of [an interrupted force](force-applies-uncommitted-writes.md) ends with such a restart, and needs that command now.
+So does a restart of all voters whose flag predates the replacement of half of them.
+
+**What failed.** An independent tester (a model) lost writes through two exemptions of the first version: voters that were not all in the flag, and a start that completed [an interrupted force](force-applies-uncommitted-writes.md).
+The second had let the first tester's check of that force pass, which restarts the survivor and expects its data without another command. That disk, its flags and its messages equal those of the lost write, so no design passes both checks. The operator repeats the force, as after any missing reply.
 
 **Tests.** `test_wait_with_a_disk_from_before_the_voters_of_the_flag_were_added_again` and `test_resume_a_forced_voter_whose_flag_names_lost_ones` in `tests/failover/test_old_voters.py`.
 

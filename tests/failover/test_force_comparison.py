@@ -173,3 +173,18 @@ def test_accept_one_of_two_simultaneous_forces(cluster: Cluster, primary: Node) 
         replies = [executor.submit(node.execute, "FAILOVER", "FORCE") for node in replicas]
 
     assert sorted(reply.exception() is None for reply in replies) == [False, True]
+
+
+def test_name_the_node_with_more_writes_before_one_that_refuses(
+    cluster: Cluster, primary: Node
+) -> None:
+    lagging, current = start_known_replicas(cluster, primary)
+    lagging.kill()
+    primary.execute("HSET", "key", "field", 1)
+    wait_for_convergence([primary, current])
+    password_path = cluster.directory / "password"
+    password_path.write_text("another secret")
+    primary.restart(password_file=password_path)
+
+    with pytest.raises(redis.ResponseError, match=f"writes that are on {current.address};"):
+        force_failover(lagging.start().wait_until_loaded())

@@ -180,8 +180,9 @@ def test_rejoin_with_a_backup_without_a_state_in_the_directory_of_a_voter(
     assert restored.execute("DBSIZE") == PRODUCT_COUNT + 1
 
 
+@pytest.mark.parametrize("is_replica_late", [False, True])
 def test_fence_a_lone_primary_with_a_backup_without_a_state_in_its_directory(
-    cluster: Cluster, primary: Node
+    cluster: Cluster, primary: Node, is_replica_late: bool
 ) -> None:
     load_products(primary)
     replica = cluster.start_replica(primary).wait_for_all_vectors()
@@ -193,7 +194,13 @@ def test_fence_a_lone_primary_with_a_backup_without_a_state_in_its_directory(
         shutil.rmtree(primary.data_directory / name)
     copy_backup(primary, primary, has_state=False)
 
-    primary.start().wait_for_detail("an old disk")
+    if is_replica_late:
+        replica.pause()
+        cluster.wait_for_primary([primary.start()])
+        replica.resume()
+        primary.wait_for_detail("this primary has an old disk")
+    else:
+        primary.start().wait_for_detail(f"{replica.address} knows of later writes")
 
-    assert try_write(primary) in ("LOADING", "READONLY")
+    assert try_write(primary) == ("READONLY" if is_replica_late else "LOADING")
     assert replica.execute("DBSIZE") == PRODUCT_COUNT + 1

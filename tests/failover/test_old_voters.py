@@ -142,3 +142,37 @@ def test_stop_an_emptied_unnamed_primary_that_its_replica_reaches(
     replace_disk(primary, None)
     primary.start(replica_of=replica.address).wait_until_serving()
     assert primary.execute("EXISTS", "later") == 1
+
+
+def test_stop_a_superseded_primary_that_a_replica_of_the_forced_history_reaches(
+    cluster: Cluster, primary: Node
+) -> None:
+    forced = cluster.start_replica(primary).wait_for_all_vectors()
+    replica = cluster.start_replica(primary, forced).wait_for_all_vectors()
+    primary.kill()
+    force_failover(forced)
+    write_later_key(cluster, [forced, replica])
+    forced.kill()
+    replica.pause()
+    cluster.wait_for_primary([primary.start()])
+
+    replica.resume()
+
+    wait_until(lambda: primary.get_info()["state"] != "serving", "the end of reads")
+    check_refusals([primary])
+    cluster.wait_for_primary([forced.start()])
+    assert primary.wait_until_serving().execute("EXISTS", "later") == 1
+
+
+def test_keep_serving_beside_a_replica_of_an_accidental_empty_cluster(
+    cluster: Cluster, primary: Node
+) -> None:
+    primary.execute("HSET", "key", "field", 1)
+    cluster.wait_for_primary([primary.restart(data_dir=cluster.directory / "empty")])
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+
+    cluster.wait_for_primary([primary.restart(data_dir=primary.data_directory)])
+
+    # The first replica process has sent its claim before the second one starts.
+    replica.wait_for_detail("another cluster").restart().wait_for_detail("another cluster")
+    assert try_write(primary) == "OK"

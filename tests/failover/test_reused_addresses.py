@@ -379,3 +379,18 @@ def test_stay_with_the_cluster_of_the_log_before_the_state_names_it(
     write_key(cluster, [foreign.start()], "foreign")
 
     assert_refusal(replica.start(replica_of=foreign.address), KNOWN_CLUSTER_REASON)
+
+
+@pytest.mark.parametrize("flag", ["replica_of", "voters"])
+def test_join_neither_of_two_unnamed_clusters_in_the_flags(
+    cluster: Cluster, primary: Node, flag: str
+) -> None:
+    write_key(cluster, [primary], "own")
+    foreign, node = cluster.start_primary(), cluster.create_node()
+    members = [primary, foreign, *([node] if flag == "voters" else [])]
+
+    node.start(**{flag: ",".join(member.address for member in members)})
+
+    node.wait_for_detail("give each cluster its own --cluster-name")
+    foreign.kill()
+    assert node.wait_until_serving().execute("EXISTS", "own") == 1

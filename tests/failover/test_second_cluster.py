@@ -86,6 +86,31 @@ def test_wait_with_old_disks_for_the_other_voters_of_the_flag(
     assert founders[0].execute("EXISTS", "durable") == 1
 
 
+def test_wait_alone_for_a_removed_voter_that_the_flag_still_names(
+    cluster: Cluster, primary: Node
+) -> None:
+    removed = cluster.start_replica(primary)
+    change_voters(cluster, [primary], "ADD", removed)
+    change_voters(cluster, cluster.nodes, "REMOVE", removed)
+    removed.kill()
+
+    primary.restart(voters=f"{primary.address},{removed.address}")
+
+    assert try_write(primary.wait_for_detail(f'--voters names ["{removed.address}"]')) == "LOADING"
+    removed.start()
+    cluster.wait_for_primary([primary])
+
+
+def test_restart_although_the_flag_of_a_follower_names_a_future_voter(cluster: Cluster) -> None:
+    primary, *followers = voters = cluster.start_voters()
+    followers[0].kill()
+    primary.execute("HSET", "key", "field", 1)
+    kill_nodes(voters)
+    followers[0].flags["voters"] = f"{primary.flags['voters']},{cluster.create_node().address}"
+
+    wait_for_voters([voter.start() for voter in voters])
+
+
 def test_restart_without_a_removed_voter_that_the_flag_still_names(cluster: Cluster) -> None:
     voters = cluster.start_voters([4, 3])
     removed = cluster.start_replica(*voters)

@@ -231,9 +231,9 @@ def test_treat_the_only_voter_as_a_lone_primary_whatever_its_flags(
     assert primary.terminate() == 0
     if fault == "damaged checkpoint":
         overwrite_bytes(find_file(primary, "checkpoint/manifest"), 20)
-        # The primary waits for an answer from the address in its flag, which has none of the keys.
-        follower.start()
-        keys.check_node(primary.start())
+        # It waits for the silent address in its flag, and recovers from its own log alone.
+        primary.start().wait_for_detail("--voters names").execute("FAILOVER", "FORCE")
+        keys.check_node(primary)
     elif fault == "damaged log":
         overwrite_bytes(find_file(primary, "log/*.segment"), 4096)
         assert primary.spawn().wait_for_exit(10) != 0
@@ -285,20 +285,7 @@ def is_serving_or_diverged(node: Node) -> bool:
     return info["state"] == "serving" or "lacks entries" in info.get("detail", "")
 
 
-@pytest.mark.parametrize(
-    "pattern",
-    [
-        "log/*.segment",
-        pytest.param(
-            "checkpoint/*.vectors",
-            marks=pytest.mark.xfail(
-                reason="only the verification of the committed tail finds it",
-                strict=True,
-                raises=redis.BusyLoadingError,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("pattern", ["log/*.segment", "checkpoint/*.vectors"])
 def test_commit_no_entry_in_a_force_that_damage_prevents(cluster: Cluster, pattern: str) -> None:
     damaged, *others = voters = cluster.start_voters(log_retention="64kb", vector_storage="disk")
     keys = StoredKeys(damaged, key_count=200)

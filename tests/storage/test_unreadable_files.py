@@ -14,9 +14,6 @@ from harness import Cluster, Node, kill_nodes, wait_until
 
 MANIFEST_PATTERN = "checkpoint/manifest"
 START_PATTERNS = ["log/*.segment", "log/status", "consensus.state"]
-START_FAILS = pytest.mark.xfail(
-    reason="a node exits if it cannot read its log or state", strict=True, raises=AssertionError
-)
 
 
 def wait_for_log_line(node: Node, text: str, previous_count: int = 0) -> None:
@@ -53,10 +50,7 @@ def fail_stores(nodes: list[Node], start_failure: Callable[[], None]) -> None:
         wait_for_log_line(node, text, previous_count)
 
 
-@pytest.mark.parametrize(
-    "pattern",
-    [MANIFEST_PATTERN, *(pytest.param(pattern, marks=START_FAILS) for pattern in START_PATTERNS)],
-)
+@pytest.mark.parametrize("pattern", [MANIFEST_PATTERN, *START_PATTERNS])
 def test_start_a_replica_with_an_unreadable_file(
     cluster: Cluster, primary: Node, pattern: str
 ) -> None:
@@ -94,8 +88,10 @@ def test_keep_the_files_of_a_voter_whose_reads_fail_at_its_start(
     voters = cluster.start_voters()
     keys = StoredKeys(voters[0], key_count=200)
     save_checkpoints(voters, keys)
-    voter = voters[-1]
-    voter.kill()
+    *others, voter = voters
+    kill_nodes(voters)
+    for node in others:
+        node.start()
     failure_path = preload_failing_reads(cluster, [voter])
     failure_path.hardlink_to(find_file(voter, pattern))
     assert voter.spawn().wait_for_exit() != 0
@@ -104,6 +100,37 @@ def test_keep_the_files_of_a_voter_whose_reads_fail_at_its_start(
     wait_until_voting(voter.start())
     keys.check_node(voter)
     assert voter.get_info()["last_sync_mode"] == "resume"
+
+
+@pytest.mark.parametrize("pattern", START_PATTERNS)
+def test_replace_an_unreadable_file_of_a_voter_while_the_others_have_a_primary(
+    cluster: Cluster, pattern: str
+) -> None:
+    voters = cluster.start_voters()
+    keys = StoredKeys(voters[0], key_count=200)
+    save_checkpoints(voters, keys)
+    *others, voter = voters
+    voter.kill()
+    write_batch(cluster, others, keys)
+    preload_failing_reads(cluster, [voter]).hardlink_to(find_file(voter, pattern))
+
+    wait_until_voting(voter.start())
+
+    keys.check_node(voter)
+    assert list(voter.data_directory.glob("*.damaged*"))
+
+
+def test_keep_an_unreadable_log_from_a_lone_primary_that_may_have_an_old_disk(
+    cluster: Cluster, primary: Node
+) -> None:
+    replica = cluster.start_replica(primary)
+    save_checkpoints([replica], StoredKeys(primary, key_count=200))
+    replica.kill()
+    cluster.wait_for_primary([primary.restart()])
+    preload_failing_reads(cluster, [replica]).hardlink_to(find_file(replica, "log/*.segment"))
+
+    assert replica.spawn().wait_for_exit() != 0
+    assert not list(replica.data_directory.glob("*.damaged*"))
 
 
 @pytest.mark.parametrize("voter_count", [2, 3])

@@ -1,11 +1,16 @@
-//! Moves a log with wrong bytes aside. A failed read is no such damage, because it can be transient.
+//! Moves a log with wrong bytes aside. A failed read can be transient, so an unreadable log or state is
+//! moved only once a primary is known to have all that it holds.
 //!
 //! Invariant: nothing that was moved aside is deleted or overwritten.
 
+use crate::topology::find_complete_primary;
+use crate::{NodeConfig, NodeError};
 use std::io;
 use std::path::{Path, PathBuf};
 use vecgraft_disk::{list_file_names, sync_directory};
 use vecgraft_log::{STATUS_FILE_NAME, is_segment_file_name};
+use vecgraft_persistence::Checkpoints;
+use vecgraft_threads::roles;
 
 /// Returns `path`, or else the first of `path.2`, `path.3` and so on that does not exist.
 fn find_unused_path(path: &Path) -> io::Result<PathBuf> {
@@ -17,10 +22,29 @@ fn find_unused_path(path: &Path) -> io::Result<PathBuf> {
     Ok(candidate)
 }
 
-/// Appends `.damaged` to the name of the log directory `path`.
+/// Moves `path` aside after the failed read `error`. Returns `error` if the node may need the file.
+pub(crate) fn move_unreadable_aside(
+    path: &Path,
+    error: NodeError,
+    config: &NodeConfig,
+    checkpoints: Option<&Checkpoints>,
+) -> Result<(), NodeError> {
+    let history = checkpoints.and_then(Checkpoints::get_history);
+    let history = (history.as_ref()).map(|(lineage, cursor)| (lineage, cursor.position));
+    let runtime = roles::REPLICATION.create_blocking_runtime(1)?;
+    match runtime.block_on(find_complete_primary(config, history)) {
+        Some(primary) => {
+            tracing::warn!(primary, ?path, "the primary replaces an unreadable file");
+            Ok(move_aside(path, &error)?)
+        }
+        None => Err(error),
+    }
+}
+
+/// Appends `.damaged` to the name of `path`, the log directory or the state.
 pub(crate) fn move_aside(path: &Path, error: &dyn std::error::Error) -> io::Result<()> {
     let damaged_path = find_unused_path(&path.with_added_extension("damaged"))?;
-    tracing::error!(%error, ?damaged_path, "moving the damaged log aside");
+    tracing::error!(%error, ?damaged_path, "moving the damaged log or state aside");
     match fs_err::rename(path, &damaged_path) {
         Err(error) if error.kind() == io::ErrorKind::ResourceBusy => empty_log_mount(path),
         result => result,

@@ -12,6 +12,7 @@ use vecgraft_model::{CommandError, NodeAddress, NodeRole, Position};
 use vecgraft_persistence::{WriteOptions, check_backup_name};
 use vecgraft_store::Store;
 
+const FORCE_TIMEOUT: Duration = Duration::from_secs(30);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// Spares a script that has waited for `serving` a retry, unless the data set is large.
 const VECTOR_TIMEOUT: Duration = Duration::from_secs(5);
@@ -79,6 +80,13 @@ impl Node {
                 (error, _) => self.describe_operator_error(error),
             }
         })?;
+        // A start would undo the force until then.
+        let has_taken_effect = || !context.get_consensus().is_force_pending();
+        self.poll_until(FORCE_TIMEOUT, has_taken_effect).await;
+        if !has_taken_effect() {
+            let error = OperatorError::Timeout("FAILOVER FORCE".to_owned(), FORCE_TIMEOUT);
+            return Err(self.describe_operator_error(error));
+        }
         // The client's next command is usually a write.
         self.poll_until(TAKEOVER_TIMEOUT, || {
             context.get_status().role == NodeRole::Primary

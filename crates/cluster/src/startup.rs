@@ -2,7 +2,7 @@
 
 use crate::applier::run_applier;
 use crate::context::Context;
-use crate::damaged_log::move_aside;
+use crate::damaged_log::{move_aside, move_unreadable_aside};
 use crate::host::NodeHost;
 use crate::local_state::{Event, Lifecycle, LocalState};
 use crate::stream::retain_backlogs;
@@ -17,7 +17,7 @@ use std::io;
 use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
 use vecgraft_consensus::{
-    Consensus, ConsensusConfig, Role, check_state_version, is_lone_primary, mark_backup,
+    Consensus, ConsensusConfig, Role, StartError, check_state_version, is_lone_primary, mark_backup,
 };
 use vecgraft_disk::{list_file_names, restrict_new_files_to_owner};
 use vecgraft_log::{FsyncMode, Log, LogError, LogOptions, is_segment_file_name};
@@ -43,7 +43,13 @@ impl Node {
                 (temporary.get_path().to_owned(), Some(temporary))
             }
         };
-        check_state_version(&directory)?;
+        let state_result = check_state_version(&directory);
+        let unreadable_state = match &state_result {
+            Err(StartError::UnreadableState { path, .. }) => {
+                Some(path.clone()).zip(state_result.err())
+            }
+            _ => state_result.map(|()| None)?,
+        };
         if is_unmarked_backup(&directory)? {
             let _lock = lock_complete_directory(&directory)?;
             mark_backup(&directory, None, None)?;
@@ -51,7 +57,14 @@ impl Node {
         // This takes the directory lock, so it comes before any other change.
         let checkpoints = config.data_directory.as_deref().map(Checkpoints::open);
         let checkpoints = checkpoints.transpose()?;
-        let log = open_log(&directory.join(LOG_DIRECTORY), &config)?;
+        if let Some((path, error)) = unreadable_state {
+            move_unreadable_aside(&path, error.into(), &config, checkpoints.as_ref())?;
+        }
+        let log = open_log(
+            &directory.join(LOG_DIRECTORY),
+            &config,
+            checkpoints.as_ref(),
+        )?;
         let initial_bounds = log.get_bounds();
         let has_complete_log = initial_bounds.first_index == 1 && initial_bounds.last_index > 0;
         let checkpoint = checkpoints.as_ref().and_then(Checkpoints::get_latest);
@@ -152,7 +165,11 @@ fn is_unmarked_backup(directory: &Path) -> io::Result<bool> {
 }
 
 /// Opens the log. A damaged log is set aside on a node that can fetch its data from others.
-fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError> {
+fn open_log(
+    directory: &Path,
+    config: &NodeConfig,
+    checkpoints: Option<&Checkpoints>,
+) -> Result<Arc<Log>, NodeError> {
     let mut options = LogOptions::default();
     if let Some(retention_bytes) = config.log_retention_bytes {
         options.min_retained_bytes = retention_bytes;
@@ -167,6 +184,10 @@ fn open_log(directory: &Path, config: &NodeConfig) -> Result<Arc<Log>, NodeError
             ) =>
         {
             move_aside(directory, &error)?;
+            Ok(Log::open(directory, options)?)
+        }
+        Err(error @ LogError::Unreadable { .. }) => {
+            move_unreadable_aside(directory, error.into(), config, checkpoints)?;
             Ok(Log::open(directory, options)?)
         }
         result => Ok(result?),

@@ -85,7 +85,8 @@ pub struct Ancestry {
     /// the one with the lower count has the old disks.
     #[n(3)]
     pub revision: u64,
-    /// The positions that another history can have used, in ascending order and disjoint.
+    /// The positions that another history can have used. This one may have used them too, except for
+    /// the last range, which its latest force has skipped.
     #[n(4)]
     pub skipped_positions: Vec<Range<Position>>,
 }
@@ -110,9 +111,24 @@ impl Ancestry {
         self.former_voters = former_voters;
     }
 
-    pub fn record_skipped_positions(&mut self, new_ranges: &[Range<Position>]) {
+    /// Adds the positions that a force skips.
+    pub fn record_skipped_positions(&mut self, range: Range<Position>) {
+        self.merge_ranges();
+        self.skipped_positions.push(range);
+    }
+
+    /// Adds positions of another history, which this one may use too.
+    pub fn record_other_positions(&mut self, ranges: &[Range<Position>]) {
+        let latest_force = self.skipped_positions.pop();
+        self.skipped_positions.extend_from_slice(ranges);
+        self.merge_ranges();
+        self.skipped_positions.extend(latest_force);
+    }
+
+    /// Leaves capacity for one more range.
+    fn merge_ranges(&mut self) {
         let ranges = &mut self.skipped_positions;
-        ranges.extend(new_ranges.iter().filter(|range| !range.is_empty()).cloned());
+        ranges.retain(|range| !range.is_empty());
         ranges.sort_by_key(|range| range.start);
         ranges.dedup_by(|next, previous| {
             let overlaps = next.start <= previous.end;
@@ -121,21 +137,19 @@ impl Ancestry {
             }
             overlaps
         });
-        while ranges.len() > MAX_SKIPPED_RANGE_COUNT {
+        while ranges.len() >= MAX_SKIPPED_RANGE_COUNT {
             ranges[0].end = ranges.remove(1).end;
         }
     }
 
-    /// Returns the parts of `range` that this history has not skipped.
+    /// Returns `range` without the positions that this history has certainly not used.
     pub fn list_used_positions(&self, range: Range<Position>) -> Vec<Range<Position>> {
-        let (mut parts, mut start) = (Vec::new(), range.start);
-        for skipped in &self.skipped_positions {
-            parts.push(start..skipped.start.min(range.end));
-            start = start.max(skipped.end);
-        }
-        parts.push(start..range.end);
-        parts.retain(|part| !part.is_empty());
-        parts
+        let unused = self.skipped_positions.last().cloned().unwrap_or_default();
+        let parts = [
+            range.start..range.end.min(unused.start),
+            range.start.max(unused.end)..range.end,
+        ];
+        parts.into_iter().filter(|part| !part.is_empty()).collect()
     }
 
     /// Adds the siblings in `forks` that are neither `own_id` nor its ancestors.
@@ -146,7 +160,7 @@ impl Ancestry {
                 && !self.siblings.contains_key(id)
             {
                 self.siblings.insert(*id, voters.clone());
-                self.record_skipped_positions(&forks.positions);
+                self.record_other_positions(&forks.positions);
             }
         }
     }
@@ -193,19 +207,30 @@ mod tests {
     fn forget_no_skipped_position_after_any_number_of_forces() {
         let mut ancestry = Ancestry::default();
         for start in (0..100).map(|force_index| 10 * force_index) {
-            ancestry.record_skipped_positions(&[Position(start)..Position(start + 5)]);
+            ancestry.record_skipped_positions(Position(start)..Position(start + 5));
         }
-        ancestry.record_skipped_positions(&[Position(983)..Position(987)]);
-        let list_used = |start, end| -> Vec<_> {
-            let parts = ancestry.list_used_positions(Position(start)..Position(end));
-            parts
-                .iter()
-                .map(|part| (part.start.0, part.end.0))
-                .collect()
-        };
-        assert_eq!(ancestry.skipped_positions.len(), MAX_SKIPPED_RANGE_COUNT);
-        assert_eq!(list_used(0, 370), [(365, 370)]);
-        assert_eq!(list_used(977, 999), [(977, 980), (987, 990), (995, 999)]);
+        let ranges = ancestry.skipped_positions;
+        let is_skipped = |position| ranges.iter().any(|r| r.contains(&Position(position)));
+        assert_eq!(ranges.len(), MAX_SKIPPED_RANGE_COUNT);
+        assert!(
+            (0..1000)
+                .filter(|position| position % 10 < 5)
+                .all(is_skipped)
+        );
+        assert!(
+            !(365..1000)
+                .filter(|position| position % 10 >= 5)
+                .any(is_skipped)
+        );
+    }
+
+    #[test]
+    fn count_the_positions_that_a_sibling_has_too_as_used() {
+        let mut ancestry = Ancestry::default();
+        ancestry.record_skipped_positions(Position(10)..Position(200));
+        ancestry.record_other_positions(&[Position(100)..Position(300)]);
+        let used = ancestry.list_used_positions(Position(10)..Position(250));
+        assert_eq!(used, [Position(200)..Position(250)]);
     }
 
     #[test]

@@ -42,6 +42,11 @@ pub enum StartError {
          to restore a backup, copy it into an empty directory"
     )]
     MixedBackup { directory: PathBuf },
+    #[error("cannot read the consensus state")]
+    UnreadableState {
+        path: PathBuf,
+        source: std::io::Error,
+    },
     #[error("cannot load the consensus state")]
     Storage(#[from] std::io::Error),
 }

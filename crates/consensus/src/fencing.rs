@@ -87,7 +87,7 @@ impl Supervisor {
     }
 
     /// The history of `leadership_id` lacks committed writes of `claimant`. That proves old disks only
-    /// if these voters or their successors have committed the writes.
+    /// if these voters or their successors have committed the writes, or a force has superseded them.
     pub async fn fence_group(
         &mut self,
         leadership_id: u64,
@@ -101,7 +101,7 @@ impl Supervisor {
         }
         if own.conflicts_with(claimant.history) {
             // The other voters of a larger group know better whether this address is still theirs.
-            return match claimant.voters == own.voters {
+            return match self.has_created_cluster && claimant.voters == own.voters {
                 true => self.handle_claim(claimant, None).await,
                 false => Ok(()),
             };
@@ -112,7 +112,7 @@ impl Supervisor {
         let is_successor = claimant.history == own.history
             && !own.voters.contains(&claimant.address)
             && claimant.succeeds_voters_of(&own);
-        if !was_followed && !is_successor {
+        if !was_followed && !is_successor && !claimant.knows_force_after(&own) {
             return Ok(());
         }
         self.fence_node(&own, claimant).await?;

@@ -20,18 +20,19 @@ use tokio::time::{Instant, sleep};
 /// For a silent process to answer, or for the force of another node to end.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Returns the state of this node, and the other nodes that have answered.
+/// Returns the state of this node, the other nodes that have answered, and the result of
+/// `check_failures`.
 pub async fn survey_before_force(
     context: &Context,
     mode: ForceMode,
-) -> Result<(PeerState, Vec<Inspection>), OperatorError> {
+) -> Result<(PeerState, Vec<Inspection>, Result<(), String>), OperatorError> {
     let deadline = Instant::now() + ANSWER_TIMEOUT;
     loop {
         let own = inspect_node(context).await?;
         let mut survey = Survey::default();
         survey.inspect_nodes(context, &own, true).await;
         let states: Vec<_> = (survey.nodes.iter().chain([&own]).map(|node| &node.state)).collect();
-        check_primary_absence(context, &states)?;
+        check_primary_absence(&states)?;
         let may_wait = Instant::now() < deadline;
         let get_rank = |node: &PeerState| (node.get_log_rank(), node.address.clone());
         let contenders = survey.nodes.iter().filter(|node| node.is_force_pending);
@@ -42,11 +43,12 @@ pub async fn survey_before_force(
                 let reason = format!("{address} is reachable and is executing FAILOVER FORCE");
                 return Err(OperatorError::Refused(reason));
             }
-            None if mode == ForceMode::DiscardWrites => return Ok((own.state, survey.nodes)),
-            None if may_wait && !survey.silent_addresses.is_empty() => {}
+            None if mode == ForceMode::KeepWrites
+                && may_wait
+                && !survey.silent_addresses.is_empty() => {}
             None => {
-                check_failures(context, &survey, &states).map_err(OperatorError::Refused)?;
-                return Ok((own.state, survey.nodes));
+                let result = check_failures(context, &survey, &states);
+                return Ok((own.state, survey.nodes, result));
             }
         }
         sleep(TICK_INTERVAL).await;
@@ -54,15 +56,12 @@ pub async fn survey_before_force(
 }
 
 /// Fails if one of `nodes` accepts writes, or soon will. A history that has met a sibling does not.
-fn check_primary_absence(context: &Context, nodes: &[&PeerState]) -> Result<(), OperatorError> {
+fn check_primary_absence(nodes: &[&PeerState]) -> Result<(), OperatorError> {
     let is_forked = |node: &PeerState| {
         (nodes.iter())
             .any(|other| other.history == node.history && !other.ancestry.siblings.is_empty())
     };
-    let is_primary = |node: &&&PeerState| {
-        (node.address == context.config.address && context.is_force_pending())
-            || (node.is_leading() && !is_forked(node))
-    };
+    let is_primary = |node: &&&PeerState| node.is_leading() && !is_forked(node);
     if let Some(node) = nodes.iter().find(is_primary) {
         let address = node.address.clone();
         return Err(OperatorError::PrimaryIsReachable { address });

@@ -140,7 +140,12 @@ impl Supervisor {
     ) -> Result<ForcedHistory, OperatorError> {
         let context = self.context.clone();
         sleep_until(self.started_at + DISCOVERY_TIME).await;
-        let (own, peers) = survey_before_force(&context, mode).await?;
+        // An incomplete force of an earlier process may be waiting like any old disk.
+        if context.is_force_pending() && (self.has_forced || context.get_session().is_some()) {
+            let address = context.config.address.clone();
+            return Err(OperatorError::PrimaryIsReachable { address });
+        }
+        let (own, peers, completeness) = survey_before_force(&context, mode).await?;
         if !own.has_directory {
             let reason = "FAILOVER FORCE needs a node started with --data-dir";
             return Err(OperatorError::Refused(reason.to_owned()));
@@ -155,7 +160,9 @@ impl Supervisor {
         has_uncommitted_record(&context.log).await?;
         let writes = find_other_writes(&context, &own, &peers).await;
         if mode == ForceMode::KeepWrites {
-            (self.check_other_writes(&own, &peers, &writes)).map_err(OperatorError::Refused)?;
+            // `DISCARD` overrides both, so the operator must learn of the certain loss first.
+            let result = self.check_other_writes(&own, &peers, &writes);
+            result.and(completeness).map_err(OperatorError::Refused)?;
         }
         context.host.prepare_promotion()?;
         if !is_prepared(&context) {
@@ -211,9 +218,9 @@ impl Supervisor {
             true => end_position,
             false => committed_position,
         };
-        ancestry.record_skipped_positions(abandoned_positions);
-        let skipped_end = ancestry.skipped_positions.last().map(|range| range.end);
-        let positions = peers.iter().map(|peer| peer.position).chain(skipped_end);
+        ancestry.record_other_positions(abandoned_positions);
+        let skipped_ends = ancestry.skipped_positions.iter().map(|range| range.end);
+        let positions = peers.iter().map(|peer| peer.position).chain(skipped_ends);
         let position = positions.fold(end_position, Ord::max);
         let unix_ms = self.context.get_cluster_unix_ms();
         let skipped_positions =
@@ -223,7 +230,8 @@ impl Supervisor {
             "the new history must start after position {position}: it skips {skipped_positions:?}"
         );
         self.context.volatile.lock().forced_position = skipped_positions.end;
-        ancestry.record_skipped_positions(&[skipped_positions]);
+        ancestry.record_skipped_positions(skipped_positions);
+        self.has_forced = true;
         let log = &self.context.log;
         let suspends_commits = has_uncommitted_record(log).await?;
         let update = self.context.update_durable_state(|state| {
@@ -268,16 +276,19 @@ impl Supervisor {
         if !context.is_force_pending() {
             return Ok(());
         }
+        let mut is_earlier_force_pending = false;
         if let Some(force) = context.get_durable_state().pending_force {
             let header = context.log.read_last_header().await?;
             let has_entry = header.is_some_and(|header| header.history.id == force.history_id);
             let Some(previous_state) = force.previous_state.filter(|_| !has_entry) else {
                 return Ok(());
             };
+            is_earlier_force_pending = previous_state.pending_force.is_some();
             (context.update_durable_state(|state| *state = *previous_state)).await?;
         }
+        self.has_forced = false;
         (context.log.is_commit_suspended).store(false, Ordering::SeqCst);
-        context.set_force_pending(false);
+        context.set_force_pending(is_earlier_force_pending);
         Ok(())
     }
 }

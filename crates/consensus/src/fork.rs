@@ -41,13 +41,20 @@ pub fn record_siblings(context: &Context, own: &PeerState, peer: Option<&PeerSta
 
 /// Returns the positions that `sibling` uses from its first force that `own` does not share.
 fn list_sibling_positions(own: &PeerState, sibling: &PeerState) -> Vec<Range<Position>> {
-    let own_ranges = &own.ancestry.skipped_positions;
-    let mut starts = (sibling.ancestry.skipped_positions.iter()).map(|range| range.end);
-    let start = starts.find(|start| own_ranges.iter().all(|range| range.end != *start));
-    start.map_or_else(Vec::new, |start| {
-        let end = sibling.position.unwrap_or_default().max(start).0 + SIBLING_POSITION_MARGIN;
-        sibling.ancestry.list_used_positions(start..Position(end))
-    })
+    let Some((latest_force, others)) = sibling.ancestry.skipped_positions.split_last() else {
+        return Vec::new();
+    };
+    let is_shared = |range: &&Range<Position>| {
+        (own.ancestry.skipped_positions.iter())
+            .any(|own_range| own_range.start <= range.start && range.end <= own_range.end)
+    };
+    let earlier_starts = others
+        .iter()
+        .filter(|range| !is_shared(range))
+        .map(|range| range.end);
+    let start = earlier_starts.fold(latest_force.end, Ord::min);
+    let position = sibling.position.unwrap_or_default().max(latest_force.end);
+    (sibling.ancestry).list_used_positions(start..Position(position.0 + SIBLING_POSITION_MARGIN))
 }
 
 /// Returns `None` without siblings.

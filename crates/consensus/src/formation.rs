@@ -178,6 +178,7 @@ impl Supervisor {
         let mut ancestry = own.ancestry;
         if continued_id.is_none() {
             ancestry = ancestry.into_new_cluster();
+            self.has_created_cluster = true;
         } else if ancestry.revision == 0 {
             let voters = list_addresses(membership.membership());
             ancestry.record_voters(&context.get_durable_state().released_voters, &voters);

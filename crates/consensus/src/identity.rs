@@ -37,8 +37,14 @@ pub fn mark_backup(
 
 /// Fails if a later release has written the state in `directory`. Blocks, and changes no file.
 pub fn check_state_version(directory: &Path) -> Result<(), StartError> {
-    let bytes = read_state_file(directory)?.unwrap_or_default();
-    Ok(DurableState::decode(&bytes).map(drop)?)
+    let bytes = read_state_file(directory).map_err(|source| match source.kind() {
+        io::ErrorKind::PermissionDenied | io::ErrorKind::NotADirectory => source.into(),
+        _ => StartError::UnreadableState {
+            path: directory.join(STATE_FILE_NAME),
+            source,
+        },
+    })?;
+    Ok(DurableState::decode(&bytes.unwrap_or_default()).map(drop)?)
 }
 
 pub fn create_backup_state(last_header: Option<&Header>) -> DurableState {
@@ -222,6 +228,10 @@ fn recreate_state(
     if state.configured_voters.len() == 1 && !is_named {
         let path = directory.join(STATE_FILE_NAME);
         return Err(StartError::DamagedState { path });
+    }
+    // The log may be older than the flags.
+    if last_header.is_some() {
+        state.seen_voters.clone_from(&voters);
     }
     // Otherwise `check_cluster_id` would refuse this log at a start before the first stored commit.
     if !is_named {

@@ -30,7 +30,13 @@ const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(20);
 pub async fn initialize_cluster(context: &Context) -> Result<(), OperatorError> {
     let (own, peers) = wait_for_voters(context).await?;
     let coordinator = (peers.iter().chain([&own]))
-        .max_by_key(|node| (node.get_log_rank(), Reverse(&node.address)))
+        .max_by_key(|node| {
+            (
+                node.get_log_rank(),
+                !node.needs_following,
+                Reverse(&node.address),
+            )
+        })
         .map_or(&own.address, |node| &node.address);
     if *coordinator == own.address {
         return request_creation(context).await;

@@ -16,6 +16,10 @@ pub async fn monitor_commits(context: Arc<Context>) {
         drop((context.update_durable_state(|state| state.known_nodes = known_nodes)).await);
         if let Ok(own) = context.read_peer_state().await {
             record_siblings(&context, &own, None);
+            // A fork adds positions, and moves no position by which a read would notice that.
+            if !own.ancestry.siblings.is_empty() {
+                context.skipped_positions.write().1 = own.ancestry.skipped_positions;
+            }
         }
         sleep(TICK_INTERVAL).await;
     }

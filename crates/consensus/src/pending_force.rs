@@ -60,7 +60,7 @@ async fn find_undo_index(log: &CachedLog, history_id: HistoryId) -> io::Result<O
 }
 
 /// Restores the log and the state from before a force that an earlier process did not complete. If the
-/// force is irrevocable, returns instead the position that its missing first record must take.
+/// force is irrevocable, returns instead the position that its first record takes.
 pub async fn undo_pending_force(
     log: &CachedLog,
     state_file: &dyn StateFile,
@@ -103,5 +103,6 @@ pub async fn undo_pending_force(
         }
     }
     state_file.write_state(state.encode()).await?;
-    Ok(None)
+    // The force may have begun on an incomplete one.
+    Box::pin(undo_pending_force(log, state_file)).await
 }

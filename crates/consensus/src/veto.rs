@@ -32,7 +32,7 @@ impl Supervisor {
         peers: &[PeerState],
     ) -> Result<(), String> {
         let context = &self.context;
-        if own.is_restored || context.is_force_pending() {
+        if own.is_restored || (self.has_forced && context.is_force_pending()) {
             return Ok(());
         }
         if let Some((time, reason)) = &self.veto
@@ -124,7 +124,10 @@ fn may_be_later_voter(
     let has_seen = own.knows_cluster() && durable.seen_voters.contains(address);
     let is_former_voter = has_seen || coordinator.has_former_voter(address);
     // Otherwise more of the flag's voters would have old disks than the fault model allows.
-    let is_minority = coordinator.voters.is_subset(&durable.configured_voters)
-        && 2 * coordinator.voters.len() <= durable.configured_voters.len();
-    !is_former_voter || (is_minority && !has_run)
+    let flag_voters = &durable.configured_voters;
+    let is_minority = 2 * (&coordinator.voters & flag_voters).len() <= flag_voters.len();
+    match is_former_voter {
+        true => is_minority && !has_run,
+        false => is_minority || own.address == coordinator.address,
+    }
 }

@@ -132,6 +132,8 @@ impl Applier {
                     self.delay_repeated_reload();
                 }
                 if needs_resync {
+                    self.revoke_assumed_commits();
+                    let lifecycle = self.context.local.get_lifecycle();
                     let history = read_stored_history(&self.context, &lifecycle);
                     (self.context).handle_event(Event::StoredHistoryChanged(history));
                 }

@@ -6,6 +6,7 @@ use super::{Applier, IDLE_INTERVAL, Outcome, report_data_damage};
 use crate::checkpointer::protect_checkpoint_space;
 use crate::local_state::Event;
 use std::time::{Duration, Instant};
+use vecgraft_consensus::Role;
 use vecgraft_log::LogBounds;
 use vecgraft_model::{LogIndex, SyncMode};
 use vecgraft_persistence::PersistenceError;
@@ -42,6 +43,19 @@ impl Applier {
         let _checkpoints = self.context.checkpoints.lock();
         self.context.log.cancel_purge();
         self.stored_bounds = self.context.log.get_bounds();
+    }
+
+    /// `prepare_promotion` commits a voter's whole log if its commit index is lost. The store has
+    /// proved unusable without serving, and the cluster may have replaced those entries.
+    pub(super) fn revoke_assumed_commits(&self) {
+        let context = &self.context;
+        if context.log.is_commit_index_lost()
+            && context.get_role() == Role::Recovering
+            && !context.is_only_voter()
+        {
+            (context.log).lower_commit_index(self.stored_bounds.commit_index);
+            context.handle_event(Event::StoredHistoryChanged(None));
+        }
     }
 
     /// The memory may not hold two stores.

@@ -3,6 +3,7 @@
 //! Invariant: a node neither registers with, nor publishes the view of, a primary whose history has
 //! lost writes that the node holds.
 
+use super::flag_nodes::list_mixed_clusters;
 use super::get_cluster_id;
 use super::messages::{Claim, LogReport, NodeList, Poll, PollReply, Redirect, Report};
 use super::node_list::{MAX_STREAMED_LIST_AGE, NODE_LIST_INTERVAL, record_list};
@@ -56,6 +57,12 @@ enum PollError {
          to the node whose data must survive"
     )]
     OldDisk,
+    #[error(
+        "this node is empty, and its flags name nodes of several clusters ({}): correct them, or \
+         give each cluster its own --cluster-name",
+        .0.join(", ")
+    )]
+    MixedClusters(Vec<NodeAddress>),
     #[error("consensus has not selected it as the primary of this empty voter")]
     NotSelected,
     #[error("{0}")]
@@ -228,6 +235,11 @@ fn report_problem(context: &Context, address: &str, error: &PollError) {
         false => format!("cannot follow {address}: {error}"),
     };
     let mut problem = context.topology.problem.lock();
+    // The advice for a node with the later writes would mislead here, and consensus gives its own.
+    if context.get_consensus_status().is_fenced {
+        *problem = None;
+        return;
+    }
     if problem
         .as_ref()
         .is_none_or(|old| !is_unreachable && *old != text)
@@ -244,6 +256,14 @@ async fn probe_node(
 ) -> Result<PrimaryLink, PollError> {
     let transport = &context.config.transport;
     let connection = (transport.connect_to_any_node(address, Service::Topology)).await?;
+    // With a name, the handshake has excluded other clusters.
+    if transport.get_cluster_name().is_none()
+        && context.get_role() == Role::ReadReplica
+        && (get_cluster_id(context).or(context.get_consensus().get_bound_cluster_id())).is_none()
+        && let Some(addresses) = list_mixed_clusters(&context.config).await
+    {
+        return Err(PollError::MixedClusters(addresses));
+    }
     let mut link = PrimaryLink {
         round_trip: connection.get_round_trip(),
         connection,
@@ -355,13 +375,20 @@ async fn create_view(
 
 impl PrimaryLink {
     /// Tells the primary with `lineage` that it has lost writes. The next probe repeats a claim that fails.
-    async fn send_claim(&mut self, context: &Context, lineage: &Lineage) {
-        if !context.get_consensus_status().is_fenced {
+    async fn send_claim(&mut self, context: &Context, lineage: &Lineage, has_diverged: bool) {
+        let status = context.get_consensus_status();
+        // Release 0.4.0 compares only the voters, and takes the claim for that of such a replica.
+        let voters = match has_diverged && status.role == Role::ReadReplica && !status.is_fenced {
+            true => context.get_consensus().list_committed_voters(),
+            false => Vec::new(),
+        };
+        let state = context.get_consensus().read_claimant_state().await;
+        if state.is_some() || !voters.is_empty() {
             let claim = Some(Claim {
                 address: context.config.address.clone(),
                 nonce: lineage.get_latest_nonce(),
-                voters: context.get_consensus().list_committed_voters(),
-                state: context.get_consensus().read_peer_state().await,
+                voters,
+                state,
             });
             let poll = Poll {
                 claim,
@@ -403,6 +430,10 @@ impl PrimaryLink {
         let view = match (reply.lineage, reply.peer_state) {
             (Some(lineage), Some(primary)) => {
                 let position = reply.position;
+                let own = context.get_consensus().read_peer_state().await;
+                if own.is_some_and(|own| own.knows_force_after(&primary)) {
+                    self.send_claim(context, &lineage, false).await;
+                }
                 create_view(context, primary, LogEnd { lineage, position }).await?
             }
             (Some(_), None) => return Err(PollError::Unconfirmed),
@@ -422,12 +453,12 @@ impl PrimaryLink {
             }
             Some(HistoryRelation::Diverged { fork_position }) => {
                 if history.is_some_and(|(lineage, _)| !view.is_forced_after(&lineage)) {
-                    self.send_claim(context, &view.lineage).await;
+                    self.send_claim(context, &view.lineage, true).await;
                 }
                 return Err(PollError::Diverged(fork_position));
             }
             Some(HistoryRelation::OtherCluster) => {
-                self.send_claim(context, &view.lineage).await;
+                self.send_claim(context, &view.lineage, false).await;
                 return Err(PollError::OtherCluster);
             }
             Some(HistoryRelation::Superseded { fork_position }) => {

@@ -5,6 +5,7 @@
 
 mod client;
 mod directory;
+mod flag_nodes;
 mod messages;
 mod node_list;
 mod registry;
@@ -18,6 +19,7 @@ mod upstream;
 mod wire_tests;
 
 pub(crate) use client::run_client;
+pub(crate) use flag_nodes::find_complete_primary;
 pub(crate) use messages::{Assignment, NodeList, TreeSlot};
 pub(crate) use node_list::record_streamed_list;
 pub(crate) use server::answer_polls;

@@ -28,7 +28,7 @@ pub struct DiskImage {
     synced_index: LogIndex,
     commit_index: LogIndex,
     synced_commit_index: LogIndex,
-    /// The last record that the host may have shown, or written to its vector files.
+    /// The last record that was committed since the log's latest history began.
     applied_record_index: LogIndex,
     has_failed: bool,
     rewrite_count: u64,
@@ -45,6 +45,10 @@ pub struct DiskImage {
 impl DiskImage {
     pub fn get_last_index(&self) -> LogIndex {
         self.purged_index + self.entries.len() as u64
+    }
+
+    pub fn get_commit_index(&self) -> LogIndex {
+        self.commit_index
     }
 
     pub fn get_entry(&self, index: LogIndex) -> Option<&LogEntry> {
@@ -236,6 +240,7 @@ impl Disk {
                 if history > image.get_history() {
                     let predecessor = image.get_committing_history(checker);
                     checker.record_fork(history, predecessor, image.commit_index);
+                    image.applied_record_index = 0;
                 }
                 checker.check_append(get_current_process(), history, !entry.record.is_empty());
                 image.entries.push_back(entry);

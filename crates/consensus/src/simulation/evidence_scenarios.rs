@@ -48,6 +48,41 @@ fn form_no_group_while_only_a_participant_reaches_a_later_voter() {
 }
 
 #[test]
+fn wait_for_the_silent_voters_of_the_flag_on_an_old_disk_without_its_state() {
+    run_scenario(create_settings(3, 2), |world, _| async move {
+        let mut images = [0, 1, 2].map(|node| world.copy_disk(node));
+        add_voter(&world, 3).await;
+        add_voter(&world, 4).await;
+        try_removal(&world, &[1, 2]).await.unwrap();
+        crash_nodes(&world);
+        set_voter_flags(&world, &[0, 3, 4]);
+        images[0].remove_state_file();
+        for (node, image) in images.into_iter().enumerate() {
+            world.replace_disk(node, image);
+        }
+        expect_unchanged_logs(&world, &[0, 1, 2]).await;
+    });
+}
+
+#[test]
+fn form_no_group_of_one_old_disk_and_a_removed_voter_that_the_flag_omits() {
+    run_scenario(create_settings(3, 1), |world, _| async move {
+        add_voter(&world, 3).await;
+        try_removal(&world, &[1, 2]).await.unwrap();
+        sleep(OBSERVATION_PERIOD).await;
+        let images = [0, 3].map(|node| (node, world.copy_disk(node)));
+        add_voter(&world, 1).await;
+        add_voter(&world, 2).await;
+        try_removal(&world, &[3]).await.unwrap();
+        crash_nodes(&world);
+        for (node, image) in images {
+            world.replace_disk(node, image);
+        }
+        expect_unchanged_logs(&world, &[0, 3]).await;
+    });
+}
+
+#[test]
 fn lead_not_alone_on_a_disk_from_between_a_force_and_the_return_of_the_voters() {
     run_scenario(create_settings(3, 0), |world, _| async move {
         stop_writes(&world).await;
@@ -160,8 +195,8 @@ fn accept_exactly_one_of_simultaneous_forces() {
     check_scenario(create_settings(1, 2), Defect::HideForce, scenario);
 }
 
-/// Returns whether the next process has completed the force.
-async fn crash_during_force_with_uncommitted_records() -> bool {
+/// Returns whether the crash has left the force irrevocable, but incomplete.
+async fn crash_during_force_with_uncommitted_records(repeats_force: bool) -> bool {
     let world = World::start(create_settings(3, 0));
     let leader = world.check_recovery(0).await;
     let followers = [1, 2].map(|offset| (leader + offset) % 3);
@@ -175,15 +210,25 @@ async fn crash_during_force_with_uncommitted_records() -> bool {
     interrupt_force(&world, leader, World::crash_node).await;
     world.start_node(leader);
     sleep(Duration::from_secs(2)).await;
-    let is_completed = !world.list_leaders().is_empty();
+    let is_incomplete = (world.get_process(leader).unwrap().get_consensus()).is_force_pending();
+    assert!(world.list_leaders().is_empty(), "the disk may be old");
+    if repeats_force {
+        interrupt_force(&world, leader, World::crash_node).await;
+        force_node(&world, leader).await;
+    }
     resume_writes(&world).await;
     world.check_recovery(0).await;
-    is_completed
+    is_incomplete
 }
 
 #[test]
 fn undo_or_complete_a_force_that_inherits_uncommitted_records() {
-    let run_seed = |seed| run_simulation(seed, crash_during_force_with_uncommitted_records());
+    let run_seed = |seed| {
+        run_simulation(
+            seed,
+            crash_during_force_with_uncommitted_records(seed % 2 == 0),
+        )
+    };
     let results: Vec<_> = (0..32).map(|seed| run_seed(seed).unwrap()).collect();
     assert!(results.contains(&true) && results.contains(&false));
 }
@@ -207,5 +252,32 @@ fn resume_a_voter_that_has_promised_a_later_term_in_an_abandoned_history() {
         world.shut_down_node(1).await;
         world.start_node(1);
         world.wait_for_writes(10).await;
+    });
+}
+
+#[test]
+fn form_a_group_beside_a_clone_with_an_entry_that_its_original_has_lost() {
+    run_scenario(create_settings(3, 0), |world, leader| async move {
+        world.isolate_node(leader);
+        let image = world.copy_disk(leader);
+        sleep(Duration::from_millis(300)).await;
+        world.clone_disk(leader, (leader + 1) % 3);
+        crash_nodes(&world);
+        world.replace_disk(leader, image);
+    });
+}
+
+#[test]
+fn restart_a_first_primary_that_was_demoted_forced_and_demoted_again() {
+    run_scenario(create_settings(1, 1), |world, _| async move {
+        stop_writes(&world).await;
+        for node in [1, 0, 1] {
+            world.isolate_node(node);
+            force_node(&world, node).await;
+            world.heal_network();
+            sleep(OBSERVATION_PERIOD).await;
+        }
+        world.crash_node(0);
+        resume_writes(&world).await;
     });
 }

@@ -94,6 +94,10 @@ impl Process {
             lineage: Lineage::clone(&progress.lineage),
             position: progress.cursor.position,
         };
+        let own_state = self.get_consensus().read_peer_state().await;
+        if own_state.is_some_and(|state| state.knows_force_after(&primary)) {
+            self.send_claim(leader.clone(), leadership_id).await;
+        }
         let replaces_old_disk = self
             .get_consensus()
             .check_primary(&primary, end)
@@ -148,8 +152,8 @@ impl Process {
 
     /// As in the node, only a leader that a quorum confirms after the poll has lost writes.
     async fn send_claim(&self, leader: Weak<Process>, leadership_id: u64) -> Option<()> {
-        let claimant = self.get_consensus().read_peer_state().await?;
-        confirm_commit_index(leader.upgrade().filter(|_| !claimant.is_fenced)?).await?;
+        let claimant = self.get_consensus().read_claimant_state().await?;
+        confirm_commit_index(leader.upgrade()?).await?;
         (leader.upgrade()?.get_consensus()).report_lost_writes(leadership_id, claimant);
         Some(())
     }

@@ -81,8 +81,14 @@ pub async fn interrupt_force(world: &World, node: usize, inject_fault: fn(&World
     }
 }
 
-/// Forces `node`, often behind a partition, so that siblings arise.
+/// Forces `node`, often behind a partition so that siblings arise, and at times with a second node.
 pub async fn force_at_random(world: &World, node: usize) {
+    if draw_bool(0.15) {
+        let other = (node + 1) % world.addresses.len();
+        (world.list_leaders().iter()).for_each(|leader| world.crash_node(leader.node));
+        let force = |node| send_force(world, node, ForceMode::KeepWrites);
+        return drop(tokio::join!(biased; force(node), force(other)));
+    }
     if draw_bool(0.7) {
         world.isolate_node(node);
     }

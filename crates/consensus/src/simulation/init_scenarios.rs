@@ -8,8 +8,10 @@ use super::scheduler::{draw_duration, draw_number, run_simulation};
 use super::world::{Defect, World};
 use crate::OperatorError;
 use crate::identity::create_backup_state;
+use crate::storage::EntryLog;
 use futures_util::future::join_all;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::sleep;
 
 /// Returns running voters that have received no `INIT`.
@@ -147,4 +149,52 @@ fn seed_a_voter_with_a_backup_of_its_cluster() {
         let backup = take_backup(&world, leader, world.settings.cluster_name.unwrap());
         world.replace_disk((leader + 1) % 3, backup);
     });
+}
+
+/// Sends `INIT`, and returns the disk of its coordinator from before the first entry has left it.
+async fn interrupt_init(world: &Arc<World>) -> DiskImage {
+    let disk = &world.disks[0];
+    world.spawn_init(0);
+    while disk.get_bounds().last_index == 0 {
+        sleep(Duration::from_millis(1)).await;
+    }
+    world.isolate_node(0);
+    disk.wait_for_sync(1).await.unwrap();
+    crash_nodes(world);
+    world.copy_disk(0)
+}
+
+#[test]
+fn complete_the_first_of_two_interrupted_commands_when_its_disk_returns() {
+    for seed in 0..8 {
+        let scenario = async move {
+            let world = start_empty_voters(3).await;
+            let image = interrupt_init(&world).await;
+            world.replace_disk(0, DiskImage::default());
+            world.end_faults();
+            sleep(draw_duration(200..400)).await;
+            interrupt_init(&world).await;
+            world.replace_disk(0, image);
+            world.end_faults();
+            world.check_recovery(0).await;
+        };
+        run_simulation(seed, scenario).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
+#[test]
+fn accept_another_command_after_damage_to_the_only_entry() {
+    for seed in 0..8 {
+        let scenario = async move {
+            let world = start_empty_voters(2 + seed as usize % 2).await;
+            let mut image = interrupt_init(&world).await;
+            image.damage_entry(0);
+            world.replace_disk(0, image);
+            world.end_faults();
+            sleep(draw_duration(200..400)).await;
+            assert_eq!(world.send_init(0).await, Some(Ok(())));
+            world.check_recovery(0).await;
+        };
+        run_simulation(seed, scenario).unwrap_or_else(|failure| panic!("{failure}"));
+    }
 }

@@ -33,6 +33,7 @@ mod network;
 mod pipeline_scenarios;
 mod random_faults;
 mod restart_scenarios;
+mod rollback_faults;
 mod scenarios;
 pub mod scheduler;
 mod store;

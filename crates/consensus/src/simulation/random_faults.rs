@@ -7,6 +7,7 @@ use super::disk::{DiskCondition, DiskImage};
 use super::history_faults::{force_at_random, remove_voters, resolve_forks, send_force};
 use super::majority::check_intact_majority;
 use super::name_scenarios::{Neighbor, run_neighbor};
+use super::rollback_faults::roll_back_voters;
 use super::scheduler::{
     ROOT_PROCESS, draw_bool, draw_duration, draw_number, get_elapsed, run_simulation, spawn_in,
 };
@@ -32,6 +33,7 @@ enum Profile {
     DiskLoss,
     /// Never down to one voter, whose old disk nothing could detect.
     DiskLossAndMembership,
+    /// All voters also return with old disks for a while, beside a read replica with later writes.
     Membership,
     /// Voters are replaced while another is down for long. A voter loses its disk only to an empty
     /// one, and any number of other nodes do.
@@ -46,6 +48,7 @@ struct FaultInjector {
     world: Arc<World>,
     profile: Profile,
     old_images: Vec<Vec<DiskImage>>,
+    simultaneous_images: Vec<DiskImage>,
     /// Nodes that lost data, and the commit index at that time.
     unrecovered_nodes: BTreeMap<usize, LogIndex>,
     /// Held during an operator command. It holds the oldest history whose writes must survive.
@@ -67,6 +70,7 @@ impl FaultInjector {
         self.inject_identity_fault(node, other);
         let action_count = match self.profile {
             Profile::Replacement | Profile::Forks => 36,
+            Profile::Membership => 30,
             _ => 28,
         };
         match draw_number(0..action_count) {
@@ -114,6 +118,7 @@ impl FaultInjector {
             26 if world.faults.lock().stopped_nodes.is_empty() => world.stop_node(other),
             26 | 27 => self.check_majority().await,
             _ if self.profile == Profile::Forks => self.run_operator_command(leader, other),
+            _ if self.profile == Profile::Membership => self.roll_back_voters().await,
             // The leader may be paused.
             28..=31 => timeout(REPLACEMENT_TIMEOUT, self.replace_voter())
                 .await
@@ -170,6 +175,16 @@ impl FaultInjector {
         {
             check_intact_majority(&self.world).await;
         }
+    }
+
+    async fn roll_back_voters(&mut self) {
+        let world = &self.world;
+        if let Ok(_guard) = self.min_history.try_lock()
+            && world.faults.lock().neighbor.strong_count() == 0
+        {
+            roll_back_voters(world, &self.simultaneous_images).await;
+        }
+        self.simultaneous_images = (world.list_nodes().map(|node| world.copy_disk(node))).collect();
     }
 
     /// Adds a read replica as a voter and removes a voter, while one voter may miss the addition.
@@ -405,6 +420,7 @@ async fn run_random_faults(defect: Option<Defect>) -> String {
     let world = World::start(settings);
     let mut injector = FaultInjector {
         old_images: vec![Vec::new(); world.addresses.len()],
+        simultaneous_images: Vec::new(),
         world: world.clone(),
         profile,
         unrecovered_nodes: BTreeMap::new(),
