@@ -38,3 +38,19 @@ def test_apply_a_write_once_whose_client_has_timed_out_before_its_reply(cluster:
         client.send_bytes(INCREMENT)
         wait_until(lambda: primary.execute("EXISTS", "counter"), "the first copy")
     assert primary.execute("HINCRBY", "counter", "n", 1) == 1
+
+
+@pytest.mark.xfail(
+    reason="a pipeline that advances is read ahead only up to 3/8 of the budget",
+    strict=True,
+    raises=TimeoutError,
+)
+def test_read_a_slow_pipeline_within_the_budget_before_the_timeout_of_its_client(
+    cluster: Cluster,
+) -> None:
+    primary = cluster.start_primary(max_client_memory="64mb")
+    with RawClient(primary.port) as client:
+        client.socket.settimeout(5)
+        client.send_bytes(
+            INCREMENT + b"WAIT 1 100\n" * 100 + encode_request("EXISTS", bytes(1 << 20)) * 56
+        )

@@ -19,6 +19,11 @@ pub(super) fn create_stateless_reply(command: &SessionCommand) -> Option<Reply> 
     }
 }
 
+/// Returns whether `library_name` is that of ioredis or of its fork.
+pub(super) fn is_ioredis(library_name: &str) -> bool {
+    (["ioredis", "iovalkey"].iter()).any(|name| library_name.starts_with(name))
+}
+
 impl<B: Backend> Connection<B> {
     pub(super) async fn execute_session_command(
         &mut self,
@@ -78,7 +83,11 @@ impl<B: Backend> Connection<B> {
                 Reply::OK
             }
             SessionCommand::SetLibraryName(name) => {
+                let resends_pipelines = !is_ioredis(&name);
                 client.labels.lock().library_name = name;
+                self.channel
+                    .machine
+                    .set_resends_pipelines(resends_pipelines);
                 Reply::OK
             }
             SessionCommand::SetLibraryVersion(version) => {

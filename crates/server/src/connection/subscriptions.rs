@@ -1,6 +1,7 @@
 //! `SUBSCRIBE` and `PSUBSCRIBE`. The only messages are Sentinel events.
 
 use super::Connection;
+use super::session::is_ioredis;
 use crate::backend::Backend;
 use crate::sentinel::{SWITCH_CHANNEL, SentinelEvent};
 use bytes::Bytes;
@@ -94,10 +95,7 @@ impl<B: Backend> Connection<B> {
         }
         let library_name = self.channel.get_client().labels.lock().library_name.clone();
         let subscriptions = self.subscriptions.get_or_insert_with(|| Subscriptions {
-            may_be_ioredis: library_name.is_empty()
-                || ["ioredis", "iovalkey"]
-                    .iter()
-                    .any(|name| library_name.starts_with(name)),
+            may_be_ioredis: library_name.is_empty() || is_ioredis(&library_name),
             delayed_event: None,
             events: B::subscribe_to_events(&self.server),
             entries: BTreeSet::new(),

@@ -3,12 +3,11 @@
 //! A client that sends a whole pipeline before it reads blocks while the node does not read, times
 //! out, and resends writes that were applied. A client that reads while it sends must be slowed down
 //! instead, but the two look alike. So a waiting connection reads at a minimum rate; at any rate if it
-//! has begun to write and the client budget has capacity; beyond that once, if it stays behind; and up to
+//! has begun to write and the client budget has capacity; beyond that while it is stalled; and up to
 //! that budget while its client takes no replies.
 
 use super::messages::{Action, Budget, Buffers, CloseRequest, Status};
 use crate::requester::CloseReason;
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 /// The period of the minimum rate. A waiting connection also looks for a close this often.
@@ -18,9 +17,9 @@ const RATE_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_BYTES_PER_INTERVAL: usize = 512 << 10;
 /// Limit of `ReadAheadMode::Queue`.
 const MAX_QUEUED_INPUT_BYTES: usize = 16 << 20;
-/// The ages of a backlog at which `ReadAheadMode::Pipeline` may take most of the budget. redis.asyncio has
-/// 5 s for sending a whole pipeline. A client that is still sending then streams, and can be slowed down.
-const PIPELINE_READ_PERIOD: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(5);
+/// After a request has waited for this long, `ReadAheadMode::Pipeline` may take most of the budget, before
+/// the 5 s timeout of redis-py. A client that streams would keep the budget full, and be evicted.
+const REQUEST_STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// What a connection may read in search of a close, without read-ahead capacity. It exceeds a new
 /// socket's buffer.
 const MAX_BACKLOG_BYTES: usize = 256 << 10;
@@ -45,7 +44,7 @@ pub enum ReadAheadMode {
     Queue,
     /// As much as the budget allows.
     Unlimited,
-    /// More than that during `PIPELINE_READ_PERIOD`. The client would resend writes after a timeout.
+    /// More than that after `REQUEST_STALL_TIMEOUT`. The client would resend writes after a timeout.
     Pipeline,
 }
 
@@ -53,8 +52,8 @@ pub struct FlowControl {
     /// The socket has returned the end of the input.
     pub has_read_all_input: bool,
     pub last_input_time: Instant,
-    /// The first wait since all input was last executed.
-    backlog_start: Option<Instant>,
+    /// The first wait since a request last finished.
+    wait_start: Option<Instant>,
     interval_end: Option<Instant>,
     /// Bytes that the socket has delivered in this interval, other than ahead.
     received_bytes: usize,
@@ -70,7 +69,7 @@ impl FlowControl {
         Self {
             has_read_all_input: false,
             last_input_time: now,
-            backlog_start: None,
+            wait_start: None,
             interval_end: None,
             received_bytes: 0,
             missing_bytes: 0,
@@ -88,8 +87,8 @@ impl FlowControl {
         }
     }
 
-    pub fn record_empty_socket(&mut self, has_unexecuted_input: bool) {
-        self.backlog_start.take_if(|_| !has_unexecuted_input);
+    pub fn finish_request(&mut self) {
+        self.wait_start = None;
     }
 
     pub fn record_output(&mut self, byte_count: usize, is_blocked: bool, now: Instant) {
@@ -146,11 +145,11 @@ impl FlowControl {
             ReadAheadMode::Queue => MAX_QUEUED_INPUT_BYTES,
             ReadAheadMode::Unlimited | ReadAheadMode::Pipeline => usize::MAX,
         };
-        let backlog_age = now - *self.backlog_start.get_or_insert(now);
+        let wait_duration = now - *self.wait_start.get_or_insert(now);
         let is_due = (buffers.read_ahead_bytes < max_bytes && budget.has_read_ahead_capacity)
             || (mode == ReadAheadMode::Pipeline
                 && budget.has_pipeline_capacity
-                && PIPELINE_READ_PERIOD.contains(&backlog_age))
+                && wait_duration >= REQUEST_STALL_TIMEOUT)
             || (self.missing_bytes > 0 && mode != ReadAheadMode::Suspended && !budget.is_low)
             || (self.output_stall_start).is_some_and(|start| now >= start + OUTPUT_STALL_TIMEOUT);
         (!is_due || !self.can_read(status)).then_some(interval_end)

@@ -72,6 +72,8 @@ pub struct ConnectionMachine {
     last_acknowledgement_time: Option<Instant>,
     /// When the current request first waited in a way that the end of the input cancels.
     request_wait_start: Option<Instant>,
+    /// False for a client that resends only the commands without a reply.
+    resends_pipelines: bool,
     /// The connection has watched keys. ioredis would send its transaction without them after a close.
     is_watching: bool,
     /// When a drain stops waiting for the end of a `WATCH`, and whether that time has passed.
@@ -97,6 +99,7 @@ impl ConnectionMachine {
             shortage: Shortage::default(),
             last_acknowledgement_time: None,
             request_wait_start: None,
+            resends_pipelines: true,
             is_watching: false,
             watch_deadline: None,
         }
@@ -121,7 +124,6 @@ impl ConnectionMachine {
             Event::SocketEmpty {
                 has_unexecuted_input,
             } => {
-                self.flow.record_empty_socket(has_unexecuted_input);
                 self.late_writes
                     .record_empty_socket(has_unexecuted_input, now);
             }
@@ -145,11 +147,12 @@ impl ConnectionMachine {
             Event::WritePermitAcquired => self.pipeline.record_write_permit(),
             Event::WriteFinished(Ok(())) => {
                 self.last_acknowledgement_time = Some(now);
-                self.pipeline.record_applied_write();
+                self.pipeline
+                    .record_applied_write(self.resends_pipelines, now);
             }
-            Event::WriteFinished(Err(CommandError::Timeout(_))) => {
-                self.pipeline.record_applied_write()
-            }
+            Event::WriteFinished(Err(CommandError::Timeout(_))) => self
+                .pipeline
+                .record_applied_write(self.resends_pipelines, now),
             Event::WriteFinished(Err(error)) | Event::WriteRefused(error) => {
                 self.pipeline.record_refusal(error, now);
             }
@@ -330,6 +333,11 @@ impl ConnectionMachine {
     /// Call it when a request that may have waited has its reply.
     pub fn finish_request(&mut self) {
         self.request_wait_start = None;
+        self.flow.finish_request();
+    }
+
+    pub fn set_resends_pipelines(&mut self, resends_pipelines: bool) {
+        self.resends_pipelines = resends_pipelines;
     }
 
     /// Call it after each request.

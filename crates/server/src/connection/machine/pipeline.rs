@@ -3,7 +3,8 @@
 //! RESP does not mark pipelines. A small one arrives at once, and a large one in pieces with pauses.
 //! So a pipeline lasts until the connection has neither input nor pending writes, and no piece has
 //! arrived within `PIECE_TIMEOUT`. If it has applied a write, it is then only paused: a handover does not
-//! wait for it, but input within `PAUSE_TIMEOUT` counts as its rest.
+//! wait for it, but input within `PAUSE_TIMEOUT` counts as its rest. That may be a new pipeline, so it
+//! pauses again only after another applied write.
 //!
 //! Invariant: a pipeline with an applied write gets no error that provokes a resend, and one that has
 //! got such an error submits no further write.
@@ -72,7 +73,6 @@ enum PermitState {
 /// The client has either sent all, or pauses.
 #[derive(Clone, Copy)]
 struct Pause {
-    deadline: Instant,
     /// Input by this time begins a new pipeline.
     response_deadline: Option<Instant>,
 }
@@ -84,6 +84,8 @@ pub struct Pipeline {
     /// A further piece is expected until this time.
     piece_deadline: Option<Instant>,
     pause: Option<Pause>,
+    /// The end of the current pause, or of the next.
+    pause_deadline: Option<Instant>,
     drain_deadline: Option<Instant>,
     /// A request has waited for an index, a holder, a position or a reservation.
     pub has_waited_for_data: bool,
@@ -91,8 +93,10 @@ pub struct Pipeline {
 
 impl Pipeline {
     pub fn record_input(&mut self, byte_count: usize, now: Instant) {
-        if (self.pause.take()).is_some_and(|pause| Some(now) <= pause.response_deadline) {
-            *self = Self::default();
+        match self.pause.take() {
+            Some(pause) if Some(now) <= pause.response_deadline => *self = Self::default(),
+            Some(_) => self.pause_deadline = None,
+            None => {}
         }
         if self.is_collecting_input() && byte_count >= MIN_PIECE_BYTES {
             self.piece_deadline = Some(now + PIECE_TIMEOUT);
@@ -126,8 +130,9 @@ impl Pipeline {
     }
 
     /// The errors of later writes that were refused meanwhile have not been encoded yet.
-    pub fn record_applied_write(&mut self) {
+    pub fn record_applied_write(&mut self, may_pause: bool, now: Instant) {
         self.outcome = Outcome::Applied;
+        self.pause_deadline = may_pause.then(|| now + PAUSE_TIMEOUT);
     }
 
     pub fn record_refusal(&mut self, error: &CommandError, now: Instant) {
@@ -238,30 +243,35 @@ impl Pipeline {
         }
         if self.piece_deadline <= Some(now) {
             self.pause_or_end(status, None, now);
+        } else if self.has_drain_timed_out(status, now) {
+            *self = Self::default();
         }
         let has_state = self.holds_write_permit()
             || self.has_waited_for_data
             || !matches!(self.outcome, Outcome::Undecided);
-        let pause_deadline = self.pause.map(|pause| pause.deadline);
+        let pause_deadline = self.pause.and(self.pause_deadline);
         Ok(pause_deadline.or(self.piece_deadline.filter(|_| has_state)))
     }
 
     /// Call it when all input has been answered. A process that exits cannot answer the rest.
     fn pause_or_end(&mut self, status: &Status, response_deadline: Option<Instant>, now: Instant) {
-        let pause = self.pause.or(self.piece_deadline.map(|deadline| Pause {
-            deadline: deadline + (PAUSE_TIMEOUT - PIECE_TIMEOUT),
-            response_deadline,
-        }));
-        let may_continue = self.has_applied_write() && !status.is_shutting_down;
-        *self = match pause.filter(|pause| may_continue && now < pause.deadline) {
-            Some(pause) => Self {
+        let pause = (self.pause).or(self.piece_deadline.map(|_| Pause { response_deadline }));
+        *self = match pause.is_some() && Some(now) < self.pause_deadline && !status.is_shutting_down
+        {
+            true => Self {
                 outcome: Outcome::Applied,
-                pause: Some(pause),
+                pause,
+                pause_deadline: self.pause_deadline,
                 drain_deadline: self.drain_deadline,
                 ..Self::default()
             },
-            None => Self::default(),
+            false => Self::default(),
         };
+    }
+
+    fn has_drain_timed_out(&mut self, status: &Status, now: Instant) -> bool {
+        status.close_request == CloseRequest::Drain
+            && now > *self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT)
     }
 
     /// Moves toward the release of the write permit while a handover or a close waits for it. Returns
@@ -300,9 +310,7 @@ impl Pipeline {
             return Some(Action::Sleep { deadline: None });
         }
         let is_incomplete = is_cut || buffers.input_bytes > 0 || buffers.is_discarding_request;
-        let has_timed_out =
-            is_draining && now > *self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
-        if has_timed_out {
+        if self.has_drain_timed_out(status, now) {
             *self = Self::default();
         } else if is_incomplete {
             // The handover proceeds, but the rest still belongs to the applied writes.

@@ -345,7 +345,7 @@ fn close_a_draining_connection_whose_client_never_pauses() {
 fn answer_a_pipeline_that_pauses_across_a_change_of_the_primary() {
     for drains in [false, true] {
         for change in [Change::Handover { drains }, Change::Demotion { drains }] {
-            for piece_times in [&[0, 500][..], &[0, 4900], &[0, 700, 1400, 2100]] {
+            for piece_times in [&[0, 500][..], &[0, 4900], &[0, 700, 900, 1100]] {
                 for change_ms in [1, 100, 400] {
                     let pieces = piece_times
                         .iter()
@@ -374,4 +374,11 @@ fn send_a_client_that_has_waited_for_its_replies_to_the_next_primary() {
         );
         assert_eq!(world.replies[8..], vec![Err(create_refusal()); 8]);
     }
+}
+
+#[test]
+fn refuse_at_most_one_later_pipeline_of_a_client_that_writes_every_second() {
+    let pieces = (0..10).map(|index| (index * 1000, 8 * REQUEST_BYTES));
+    let world = run_pipeline(pieces.collect(), 2, Change::Handover { drains: true }, 500);
+    assert!(world.is_closed && world.replies.len() == 16);
 }

@@ -258,17 +258,39 @@ fn read_ahead_at_the_rate_that_the_wait_needs() {
 }
 
 #[test]
-fn read_a_writing_pipeline_beyond_the_read_ahead_capacity_once() {
-    for (start_ms, expected_mib) in [(0, 2), (1000, 64), (5000, 2)] {
-        let (mut driver, wait) = (
-            Driver::new(&[Event::WritePermitAcquired]),
-            Wait::Request(WaitReason::Blocked),
-        );
-        driver.status.budget.has_pipeline_capacity = true;
-        driver.get_next_action(wait).unwrap();
-        driver.now += Duration::from_millis(start_ms);
-        let byte_count = driver.count_read_ahead_bytes(wait, 999);
-        assert_eq!(byte_count.div_ceil(2 << 20) * 2, expected_mib, "{start_ms}");
+fn read_a_writing_pipeline_beyond_the_read_ahead_capacity_only_while_it_is_stalled() {
+    let mut driver = Driver::new(&[Event::WritePermitAcquired]);
+    driver.status.budget.has_pipeline_capacity = true;
+    for _ in 0..5 {
+        assert!(driver.count_read_ahead_bytes(Wait::Request(WaitReason::Other), 1000) < 16 << 20);
+        driver.machine.finish_request();
+    }
+    let byte_count = driver.count_read_ahead_bytes(Wait::Request(WaitReason::Other), 2000);
+    assert_eq!(byte_count, 64 << 20);
+}
+
+#[test]
+fn drain_a_connection_that_only_reads_after_its_writes() {
+    for (resends_pipelines, interval_ms, expected_ms) in
+        [(true, 100, 3200), (true, 1000, 2000), (false, 1000, 1000)]
+    {
+        let mut driver = Driver::new(&[]);
+        driver.machine.set_resends_pipelines(resends_pipelines);
+        (driver.machine).handle_event(Event::WriteFinished(Ok(())), driver.now);
+        driver.status.close_request = CloseRequest::Drain;
+        let is_closed = |_: &u64| {
+            driver.read_chunk(false);
+            let event = Event::InputParsed {
+                byte_count: CHUNK_BYTES,
+                request_count: 200,
+                ends_inside_request: false,
+            };
+            driver.machine.handle_event(event, driver.now);
+            driver.now += Duration::from_millis(interval_ms);
+            driver.get_next_action(Wait::Input).is_err()
+        };
+        let close_ms = (1..100).map(|count| count * interval_ms).find(is_closed);
+        assert_eq!(close_ms, Some(expected_ms));
     }
 }
 
