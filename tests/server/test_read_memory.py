@@ -107,13 +107,17 @@ def test_refuse_only_the_reads_that_do_not_fit_the_budget_alone(cluster: Cluster
 
 def test_charge_a_client_for_its_parsed_query(node: Node) -> None:
     query = "|".join(f"w{number}" for number in range(10_000))
+    request = encode_request("WITHPOSITION", "MIN", 2**40, "FT.SEARCH", "texts", query)
     with RawClient(node.port) as client:
-        search = ("FT.SEARCH", "texts", query)
-        client.send_bytes(encode_request("WITHPOSITION", "MIN", 2**40, *search))
-        wait_until(
-            lambda: int(node.get_info("all")["client_buffer_bytes"]) > 10 * len(query),
-            "the charge of the waiting search",
-        )
+
+        def is_charged() -> bool:
+            if select.select([client.socket], [], [], 0)[0]:
+                client.read_reply()
+                client.send_bytes(request)
+            return int(node.get_info("all")["client_buffer_bytes"]) > 10 * len(query)
+
+        client.send_bytes(request)
+        wait_until(is_charged, "the charge of the waiting search")
 
 
 def test_evict_no_client_whose_parsed_query_must_wait(node: Node) -> None:
