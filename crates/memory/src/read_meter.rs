@@ -5,10 +5,10 @@
 //!
 //! Invariant: nothing that the allocator calls here allocates.
 
-use crate::MemoryReservation;
 use crate::reply_budget::{
     BudgetWaiter, ReplyCharge, STEP_BYTES, Shortage, get_reply_budget, get_unretained_bytes,
 };
+use crate::{MemoryReservation, has_process_capacity};
 use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use vecgraft_model::CommandError;
@@ -19,6 +19,7 @@ const UNCOUNTED_BYTES: usize = 64 << 10;
 /// The first `STEP_BYTES` of each read are exempt, so that large reads cannot delay small ones. All exempt
 /// bytes together are at most the budget divided by this.
 const EXEMPTION_DIVISOR: usize = 2;
+/// Further exemptions must also fit the free memory of the process.
 const MIN_EXEMPTION_COUNT: usize = 8;
 
 static EXEMPTION_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -35,9 +36,12 @@ struct Exemption;
 
 impl Exemption {
     fn try_acquire() -> Option<Self> {
-        let max_count =
-            (get_reply_budget() / EXEMPTION_DIVISOR / STEP_BYTES).max(MIN_EXEMPTION_COUNT);
-        let increment = |count| (count < max_count).then_some(count + 1);
+        let max_bytes = get_reply_budget() / EXEMPTION_DIVISOR;
+        let increment = |count: usize| {
+            let byte_count = (count + 1) * STEP_BYTES;
+            let fits = || byte_count <= max_bytes && has_process_capacity(byte_count);
+            (count < MIN_EXEMPTION_COUNT || fits()).then_some(count + 1)
+        };
         let result = EXEMPTION_COUNT.fetch_update(Relaxed, Relaxed, increment);
         result.ok().map(|_| Self)
     }
