@@ -27,8 +27,27 @@ Readers share a full array without a lock, which an index of 65,000 to 233,000 d
 before it, and the empty fields of `FT.ALTER`. `crates/store/tests/memory_charges.rs` compares it with a counting allocator for random schemas, in `apply` and in a restart at 4, 48 and 256 shards.
 Its first run found a list of update tasks that took three times the growth itself.
 
-| `used_memory` | 0.3.0 | 0.4.0 | Now |
-|---|---|---|---|
-| 300,000 documents with 20 one-word `TEXT` fields | 128 MiB | 1.65 times that | 137 MiB |
+**Memory.** `used_memory` of a checkpoint of 0.3.0, in MiB. Words come from a vocabulary of 300 unless a row says otherwise.
 
-**What remains.** Short texts still take more than in 0.3.0, which had no scores, phrase hashes or sort bounds: by the layout, up to about 1.3 times for values of two or three words.
+| Documents | 0.3.0 | Now |
+|---|---|---|
+| 300,000 with 20 `TEXT` fields of "yes" or "no" (0.4.0: 1.65 times) | 128 | 137 |
+| 60,000 with 20 fields of two words; of three | 65; 76 | 54; 66 |
+| 100,000 with 10 of 40 fields of three words | 95 | 81 |
+| 200,000 with 2 of 200 fields of three words; of one tag | 91; 46 | 85; 46 |
+| 10,000 with 400 words of a Zipf distribution | 79 | 62 |
+| 20,000 with 10 rare words, each eight times | 28 | **115** |
+| 500 indexes of 20 fields, each with 10 documents | 50 | **146** |
+
+**What remains.** The last two rows. Each repetition of a word up to the eighth is a term of its own, and the first value of a field in a segment takes 1.9 KB, where 0.3.0 took 0.5.
+Such data can exceed the limit after an upgrade. By the layout, short texts in a large store take up to about 1.3 times their old size, because the shared terms then no longer offset the scores, hashes and bounds.
+
+**Speed.** Two servers got the same requests in turn on a saturated machine, and only the old build had link-time optimization. So these user CPU seconds, from one run, bound the cost from above.
+
+| Work | 0.4.0 | Now |
+|---|---|---|
+| 300,000 writes to one keyword index; 100,000 to 100 indexes | 7.4; 5.1 | 8.1; 6.5 |
+| 150 unsorted pages of all 300,000 documents | 0.04 | 0.10 |
+| 150 ranked searches with all tied; phrase searches; sorts by a text | 2.14; 0.94; 0.13 | 1.94; 0.56; 0.12 |
+
+In a profile of the 100 indexes, the largest differences were functions that the old build inlines. No new function took over 2.5%.
