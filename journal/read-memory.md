@@ -24,7 +24,8 @@ a compiled query and the fields of a hash. A charge follows the read's peak, bec
   others now frees everything, queues, and begins again with twice the refused charge reserved. All 48 were answered in 1 GiB, as were 48 with `k` = 1,000,000.
   Waiting with the memory held would deadlock.
 - **A bound on exemptions.** A free first MiB for each of 36 pool threads and 48 stacks per core is more than the machine. Exemptions are now counted, up to half of the budget.
-  Until they also had to fit the process, 200 filtered searches on 24 threads reached 1,011 MiB of 1,024.
+  They must also fit the process. That did little: 200 filtered searches on 24 threads peaked at 1,011 MiB of 1,024 before, and at 1,006 after.
+  Charges are granted until 32 MiB are free, so that margin is all that covers the last steps of refused reads.
 - **Buffers that are kept** are measured by the same counter. A search that frees the versions of old writes would have hidden its own growth, so those frees are not counted.
 - **Estimates that were harmless became refusals.** A page reserved its extrapolated size at once, up to 256 MiB after one large first hit; it now grows eightfold at most.
   A read's cache of vectors from the disk is limited to 1/32 of the budget.
