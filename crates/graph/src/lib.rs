@@ -45,8 +45,9 @@ pub use plan::{
 };
 pub use rows::SlotState;
 pub use search::{
-    ESCALATION_FACTOR, EXPANSION_BYTE_COUNT, FilterSize, MatchSource, Neighbor, NodeFilter,
-    Ranking, SearchCosts, SearchMethod, SearchQuery, SearchScratch, SearchWork, TraversalLimits,
+    ESCALATION_FACTOR, EXPANSION_BYTE_COUNT, Escalation, FilterSize, MatchSource, Neighbor,
+    NodeFilter, Ranking, SearchCosts, SearchMethod, SearchQuery, SearchScratch, SearchWork,
+    TraversalLimits,
 };
 pub use snapshot::{CapturedHeader, CodeSection};
 pub use source::VectorSource;

@@ -12,7 +12,7 @@ use hashbrown::HashMap;
 use roaring::RoaringBitmap;
 use vecgraft_distance::compute_max_distance;
 use vecgraft_filter::RangeClause;
-use vecgraft_graph::{Graph, Neighbor, SearchQuery};
+use vecgraft_graph::{Escalation, Graph, Neighbor, SearchQuery};
 use vecgraft_model::{CommandError, Filter, TableId};
 use vecgraft_state::effort::{EffortLevels, MEASURED_NEIGHBOR_COUNTS, SearchKind, plan_traversal};
 use vecgraft_state::keyspace::DocumentId;
@@ -140,6 +140,7 @@ impl Search<'_> {
                 escalation_budget: query.escalation_budget.saturating_mul(EFFORT_FACTOR),
                 distance_margin: query.distance_margin * DISTANCE_MARGIN_FACTOR,
                 pinned,
+                checks_hits: false,
                 ..query
             };
             let is_scan_costlier = |count| query.compute_traversal_budget(count, 0).is_some();
@@ -147,14 +148,19 @@ impl Search<'_> {
                 break;
             }
             let source = ClauseSource::new(self.store, self.undo, clause);
-            let found = graph.search(query, &source, &mut self.context.graph_scratch);
+            let scratch = &mut self.context.graph_scratch;
+            let found = graph.search(query, &source, scratch).to_vec();
+            let is_complete = is_complete(&found, query.result_count);
+            // A search that its budget has ended can miss far more than 1% of the matches.
+            let needs_scan = is_complete
+                && (scratch.get_costs().is_exhausted
+                    || graph.judge_hits(query, &found, Some(max_distance), &source, scratch)
+                        != Escalation::None);
             source.check_reads()?;
-            if is_complete(found, query.result_count) {
-                let found = found.to_vec();
-                // A search that its budget has ended can miss far more than 1% of the matches.
-                if self.context.graph_scratch.get_costs().is_exhausted {
-                    break;
-                }
+            if needs_scan {
+                break;
+            }
+            if is_complete {
                 found.into_iter().for_each(visit);
                 return Ok(());
             }

@@ -156,6 +156,7 @@ mod tests {
         distance_margin: 0.26,
         budget: 1024,
         escalation_budget: u32::MAX,
+        checks_hits: false,
         excluded: None,
         pinned: None,
     };

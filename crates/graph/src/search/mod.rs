@@ -2,7 +2,7 @@
 //!
 //! `stages` runs a search: one `traversal` on codes within a `budget`, one round of exact distances
 //! (`ranking`), and at most one escalation. `coarse` supplies the seeds that groups and norm bands would
-//! hide from the traversal.
+//! hide from the traversal. `trust` judges the hits, and widens the search or replaces it by a scan.
 
 pub(crate) mod beam;
 mod budget;
@@ -19,6 +19,7 @@ mod scan;
 mod stages;
 mod task;
 pub(crate) mod traversal;
+mod trust;
 mod work;
 
 pub use budget::{ESCALATION_FACTOR, EXPANSION_BYTE_COUNT};
@@ -26,6 +27,7 @@ pub use filtered::{FilterSize, MatchSource, TraversalLimits};
 pub use ranking::Ranking;
 pub(crate) use ranking::approximate_normal_tail;
 pub(crate) use row_reader::RowReader;
+pub use trust::Escalation;
 pub use work::{SearchMethod, SearchWork};
 
 use crate::graph::View;
@@ -40,6 +42,7 @@ use std::mem::{replace, take};
 use std::sync::Arc;
 use task::{MergeBuffers, SearchTask};
 use traversal::Traversal;
+use trust::TrustBuffers;
 use vecgraft_distance::{EncodeScratch, Measure};
 use vecgraft_model::SlotIndex;
 
@@ -78,6 +81,8 @@ pub struct SearchQuery<'a> {
     pub budget: u32,
     /// The most expansions of the escalation. 0 selects a multiple of the first budget.
     pub escalation_budget: u32,
+    /// Whether the search judges its hits, and exceeds its budgets if they are far or isolated.
+    pub checks_hits: bool,
     /// A node that `search` treats as absent, to measure recall with a stored vector as the query.
     pub excluded: Option<SlotIndex>,
     /// The version of the graph to search. Without one, the search may see later deltas in part.
@@ -147,6 +152,7 @@ pub struct SearchScratch {
     scan: Scan,
     cell_scan: CellScan,
     ranking: Ranking,
+    trust_buffers: TrustBuffers,
     is_exact: bool,
     is_exhausted: bool,
     /// The part of the next `take_work` that the other fields do not count. A caller adds its own.

@@ -84,6 +84,11 @@ pub struct CodeProbe<'a> {
 }
 
 impl CodeProbe<'_> {
+    #[inline(always)]
+    pub fn count_reads(&self, code_count: usize) {
+        self.read_count.update(|count| count + code_count);
+    }
+
     /// Replaces `norms` with those of `nodes`, from the origin. The metric must not be the cosine.
     pub fn estimate_norms(&self, nodes: &[u32], norms: &mut Vec<f32>) {
         (self.rows).estimate_distances(self.codes, &self.codes.origin_query, nodes, norms);
@@ -155,7 +160,7 @@ impl Probe for CodeProbe<'_> {
 
     #[inline(always)]
     fn measure_nodes(&mut self, nodes: &[u32], distances: &mut Vec<f32>) {
-        self.read_count.update(|count| count + nodes.len());
+        self.count_reads(nodes.len());
         (self.rows).estimate_distances(self.codes, self.query, nodes, distances);
     }
 }

@@ -40,25 +40,55 @@ impl Graph {
         scratch: &'s mut SearchScratch,
     ) -> &'s [Neighbor] {
         let view = self.read_view(query.pinned);
-        let query = query.scale_to_index(view.header.counts.live_count);
+        let live_count = view.header.counts.live_count;
         let bands = self.load_search_bands(&view, query, vectors);
-        let task = &self.create_task(&view, bands.as_deref(), query);
-        if !self.config.is_flat() && query.result_count > 0 {
+        let traverse_links = |query: SearchQuery<'_>, scratch: &mut SearchScratch| {
+            let task = &self.create_task(&view, bands.as_deref(), query.scale_to_index(live_count));
             self.prepare_query(&view, query.vector, self.config.metric, scratch);
             if let Err(ending) = scratch.run_first_stage(task, vectors) {
                 scratch.is_exhausted =
-                    scratch.run_escalation(task, ending, vectors) == Ending::Exhausted;
+                    scratch.run_escalation(task, Some(ending), vectors) == Ending::Exhausted;
                 scratch.work.is_exhausted |= scratch.is_exhausted;
             }
-            let live_count = view.header.counts.live_count as usize;
-            if scratch.ranking.neighbors.len() >= query.result_count.min(live_count)
+            scratch.ranking.neighbors.len() >= query.result_count.min(live_count as usize)
                 || vectors.has_failed()
-            {
-                return &scratch.ranking.neighbors;
-            }
+        };
+        let has_links = !self.config.is_flat() && query.result_count > 0;
+        if has_links && self.search_until_trusted(query, vectors, scratch, traverse_links) {
+            return &scratch.ranking.neighbors;
         }
-        self.scan_nodes(query, task.list_live_nodes(), vectors, scratch);
+        let task = &self.create_task(&view, bands.as_deref(), query.scale_to_index(live_count));
+        match has_links
+            && view.codes.is_some()
+            && scratch.ranking.neighbors.len() >= query.result_count
+        {
+            true => self.scan_for_nearer_nodes(task, vectors, scratch),
+            false => self.scan_nodes(query, task.list_live_nodes(), vectors, scratch),
+        }
         &scratch.ranking.neighbors
+    }
+
+    /// Improves the results in the ranking by a scan of all codes. Unlike `scan_nodes`, it reads a bounded
+    /// number of vectors if the codes cannot rank the nodes.
+    fn scan_for_nearer_nodes(
+        &self,
+        task: &SearchTask<'_>,
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+    ) {
+        let earlier_results = std::mem::take(&mut scratch.ranking.neighbors);
+        let nodes = task.list_live_nodes();
+        if self.try_short_scan(task.query, task.view, nodes, vectors, scratch) {
+            return;
+        }
+        let mut results = Results {
+            task,
+            buffers: &mut scratch.merge_buffers,
+            neighbors: &mut scratch.ranking.neighbors,
+        };
+        results.add_nodes(earlier_results.iter().map(|hit| (hit.node.0, hit.distance)));
+        scratch.is_exhausted = scratch.run_escalation(task, None, vectors) == Ending::Exhausted;
+        scratch.work.is_exhausted |= scratch.is_exhausted;
     }
 
     /// Does the part of `search` that needs no full vector. The result lists the nodes whose exact
@@ -175,11 +205,11 @@ impl SearchScratch {
         !has_hidden_band
     }
 
-    /// Improves the results in the ranking, whose traversal has had `first_ending`.
+    /// Improves the results in the ranking, whose traversal has had `first_ending`. Without one it scans.
     pub(super) fn run_escalation(
         &mut self,
         task: &SearchTask<'_>,
-        first_ending: Ending,
+        first_ending: Option<Ending>,
         vectors: &dyn VectorSource,
     ) -> Ending {
         self.is_exact = true;
@@ -207,7 +237,9 @@ impl SearchScratch {
         );
         probe.observe_distances(&ranking.nodes, &ranking.distances);
         let budget = task.query.get_escalation_budget();
-        if first_ending == Ending::Converged || !task.is_scan_within(budget) {
+        if first_ending
+            .is_some_and(|first| first == Ending::Converged || !task.is_scan_within(budget))
+        {
             let traversal = &mut self.traversal;
             let mut limits = BeamLimits {
                 width: (task.query.get_beam_width()).saturating_mul(ESCALATION_WIDTH_FACTOR),

@@ -6,6 +6,8 @@ use vecgraft_graph::{ESCALATION_FACTOR, SearchQuery};
 
 /// The K to which the values of `EFFORT_LEVELS` apply.
 const BASE_NEIGHBOR_COUNT: usize = 10;
+/// With a lower `TARGET_RECALL`, no search exceeds its budgets because of its hits.
+const MIN_CHECKED_RECALL: f32 = 0.95;
 
 /// For each effort level: the highest `TARGET_RECALL` that may use it, the beam width, the distance margin, and
 /// the budget in expansions. That of an escalation is `ESCALATION_FACTOR` times as large.
@@ -101,6 +103,7 @@ pub fn create_level_query<'a>(
         distance_margin,
         budget: get_budget(levels.budget),
         escalation_budget: get_budget(levels.escalation).saturating_mul(ESCALATION_FACTOR),
+        checks_hits: table.options.target_recall >= MIN_CHECKED_RECALL,
         ..SearchQuery::default()
     };
     // Fewer results get the measured search too: the distance margin would give them less effort.

@@ -2,8 +2,8 @@
 //!
 //! Each round reads the matches of further cells, and then follows the links among the nearest matches.
 //! Cells find the matches that have no link from others, and links those that are far from their
-//! centroids. The work of a round grows until the nearest matches are stable, so cells that say little
-//! about a query cost time and not recall.
+//! centroids. The work of a round grows until the nearest matches are stable. A few matches that neither
+//! leads to leave them stable too, so `trust` judges the result.
 
 use super::cell_scan::{CellScan, CellTask, merge_candidates};
 use super::{FilterSize, MatchSource};
@@ -18,6 +18,8 @@ const ROUND_GROWTH: f64 = std::f64::consts::SQRT_2;
 /// For this many matches that a search reads from cells, it checks one of the nearest nodes that links
 /// have led to, and expands it if it matches. So links get little work if they rarely lead to matches.
 const MATCHES_PER_EXPANSION: usize = 32;
+/// The last doubling of the work must have found none of this many nearest matches.
+const STABLE_HIT_COUNT: usize = 10;
 /// If the ranking refutes its candidates, a search is repeated with this many times as many.
 const RETRY_WIDTH_FACTOR: usize = 8;
 
@@ -133,6 +135,7 @@ fn run_rounds(
         if scan.nearest.len() == task.width
             && earlier_round.is_some_and(|(_, earlier)| {
                 stable_count - count_kept(earlier) <= max_replaced_count
+                    && earlier.starts_with(&nearest[..STABLE_HIT_COUNT])
             })
         {
             return;

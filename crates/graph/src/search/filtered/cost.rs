@@ -122,10 +122,7 @@ impl Graph {
             (match_rank * live_count / size.match_count).max(MAX_RANK_PER_RESULT * result_count);
         let create_limits = |max_distance_count| TraversalLimits {
             max_distance_count,
-            max_result_rank: match view.codes {
-                Some(_) => max_rank as usize,
-                None => usize::MAX,
-            },
+            max_result_rank: max_rank as usize,
         };
         let budget = query.compute_traversal_budget(cost, size.check_count);
         FilteredPlan {

@@ -38,8 +38,8 @@ pub trait MatchSource: NodeFilter {
 }
 
 impl Graph {
-    /// Like `search`, among the matches of `source`. Returns `None` if `scan` is cheaper, or if the codes
-    /// cannot rank the matches.
+    /// Like `search`, among the matches of `source`. Returns `None` if `scan` is cheaper, if the codes
+    /// cannot rank the matches, or if the hits cannot be trusted.
     pub fn search_matches<'s>(
         &self,
         query: SearchQuery<'_>,
@@ -48,13 +48,15 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> Option<&'s [Neighbor]> {
-        let plan = self.plan_filtered_search(query, size);
-        if let Some(limits) = plan.traversal_limits
-            && (self.search_filtered(query, source, limits, vectors, scratch)).is_some()
-        {
-            return Some(&scratch.ranking.neighbors);
-        }
-        (plan.uses_cells).then(|| self.search_cells(query, source, size, vectors, scratch))?
+        let try_methods = |query: SearchQuery<'_>, scratch: &mut SearchScratch| {
+            let plan = self.plan_filtered_search(query, size);
+            (plan.traversal_limits).is_some_and(|limits| {
+                (self.search_filtered(query, source, limits, vectors, scratch)).is_some()
+            }) || plan.uses_cells
+                && (self.search_cells(query, source, size, vectors, scratch)).is_some()
+        };
+        (self.search_until_trusted(query, vectors, scratch, try_methods))
+            .then_some(&scratch.ranking.neighbors)
     }
 
     /// Like `search`, among the nodes that `filter` accepts. Returns `None` if the traversal exceeds `limits`.
@@ -89,7 +91,7 @@ impl Graph {
             Err(Ending::Abandoned) => false,
             Err(ending) => {
                 task.limits.max_distance_count > query.estimate_escalation_cost()
-                    && scratch.run_escalation(task, ending, vectors) == Ending::Converged
+                    && scratch.run_escalation(task, Some(ending), vectors) == Ending::Converged
             }
         };
         is_answered.then_some(&scratch.ranking.neighbors)

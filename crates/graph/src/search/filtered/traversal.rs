@@ -28,7 +28,8 @@ const GAP_COST_FACTOR: f64 = 8.0;
 pub struct TraversalLimits {
     /// Once it is likely to need more than this many further distances.
     pub max_distance_count: usize,
-    /// Once its last result has a higher rank among all nodes.
+    /// Once its last result has a higher rank among all nodes. Without codes the alternatives cost too
+    /// much, so it continues, but no higher rank narrows its distance margin.
     pub max_result_rank: usize,
 }
 
@@ -91,8 +92,9 @@ impl SearchTask<'_> {
                 (traversal.expanded_nodes.len(), &mut traversal.beam.limits);
             let effort = (query.effort as f32 / factor) as u32;
             limits.width = SearchQuery { effort, ..query }.get_beam_width();
-            limits.distance_margin = DISTANCE_MARGIN_FACTOR
-                * query.scale_to_count(ranks.get_shell_rank()).distance_margin;
+            let shell_rank = ranks.get_shell_rank().min(self.limits.max_result_rank);
+            limits.distance_margin =
+                DISTANCE_MARGIN_FACTOR * query.scale_to_count(shell_rank).distance_margin;
             limits.max_expansion_count = expanded_count;
             let ending =
                 traversal.expand_nodes(probe, self.rows, &mut { *self }, Routing::AllNodes);
@@ -128,7 +130,7 @@ impl SearchTask<'_> {
                 ((factor - 1.0).max(MIN_REMAINING_FRACTION), rank)
             }
         };
-        rank > self.limits.max_result_rank
+        rank > self.limits.max_result_rank && self.view.codes.is_some()
             || traversal.distance_count as f64 * remaining_factor
                 > self.limits.max_distance_count as f64
     }

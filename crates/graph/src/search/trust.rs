@@ -1,0 +1,300 @@
+//! Decides whether a search that has read a small part of the index can trust its hits, and escalates if not.
+//!
+//! Links and cells lead to the vectors whose neighborhood is near the query. They do not lead to one that
+//! shares only a rare direction with it, such as a product of a small brand, and the search converges all
+//! the same. Two observations show that such vectors may exist:
+//!
+//! - A hit is *isolated*: the nodes that it links to are far from the query, so it was found by chance.
+//! - The query is *foreign*: its hits are far, and so are all cells.
+//!
+//! Invariant: the decision depends only on the query, the hits and the pinned version, and uses only
+//! operations that round alike on all platforms. `journal/far-hits.md` has the measurements.
+
+use super::link_probe::LinkProbe;
+use super::probe::{CodeProbe, ExactProbe, Probe};
+use super::{Neighbor, RowReader, SearchMethod, SearchQuery, SearchScratch};
+use crate::config::MAX_ROW_WIDTH;
+use crate::graph::View;
+use crate::{Graph, VectorSource};
+use std::mem::take;
+use vecgraft_distance::{DistancePredictions, Measure};
+
+/// The nearest hits that are judged.
+const JUDGED_HIT_COUNT: usize = 10;
+/// The entry points that stand for the *background*, the distances of unrelated vectors: at first, and
+/// once the hits are not near.
+const BACKGROUND_POINT_COUNTS: [usize; 2] = [16, 96];
+/// A *relative distance* is a fraction of the way from the least distance to the background. Hits within
+/// the first are trusted, and those beyond the second are far.
+const MAX_NEAR_DISTANCE: f32 = 0.3;
+const MIN_FAR_DISTANCE: f32 = 0.42;
+/// The *isolation* of a hit is the fraction of the way back to the background that its link with this
+/// index leads, in the order of their distances from the query.
+const JUDGED_LINK_INDEX: usize = 3;
+/// One hit with the first isolation widens the search, or two if it is for `MIN_LARGE_RESULT_COUNT` results.
+/// `ISOLATED_HIT_COUNT` hits with the second need a scan.
+const MIN_ISOLATIONS: [f32; 2] = [0.47, 0.52];
+const MIN_LARGE_RESULT_COUNT: usize = 32;
+const ISOLATED_HIT_COUNT: usize = 3;
+/// The *excess* of a squared distance is the fraction by which it exceeds the typical cell's squared radius.
+/// A query is foreign if the excesses of its last hit and of its nearest centroid have a larger product
+/// than this. Without cells it is foreign if its hits are beyond the second relative distance.
+const MAX_EXCESS_PRODUCT: f32 = 0.9;
+const MIN_FOREIGN_DISTANCE: f32 = 0.56;
+/// The factors of a widened search: on its beam width and budgets, and on its distance margin.
+const WIDE_EFFORT_FACTOR: u32 = 4;
+const WIDE_DISTANCE_MARGIN_FACTOR: f32 = 1.6;
+
+/// What the hits of a search need.
+#[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
+pub enum Escalation {
+    None,
+    WideSearch,
+    Scan,
+}
+
+/// The scratch memory of `Graph::judge_hits`.
+#[derive(Default)]
+pub(super) struct TrustBuffers {
+    nodes: Vec<u32>,
+    distances: Vec<f32>,
+    predictions: DistancePredictions,
+}
+
+/// Measures without the bias of an estimate, which takes the residuals to be parallel.
+trait UnbiasedProbe: LinkProbe {
+    /// Replaces `buffers.distances` with those of `buffers.nodes`. Unless they `are_related` to the
+    /// query, their residuals are orthogonal to its.
+    fn predict_nodes(&mut self, buffers: &mut TrustBuffers, are_related: bool);
+}
+
+impl UnbiasedProbe for CodeProbe<'_> {
+    fn predict_nodes(&mut self, buffers: &mut TrustBuffers, are_related: bool) {
+        let (nodes, predictions) = (&buffers.nodes, &mut buffers.predictions);
+        self.prefetch_nodes(nodes);
+        self.measure_nodes(nodes, &mut buffers.distances);
+        self.predict_distances(nodes, buffers.distances.iter().copied(), predictions);
+        buffers.distances.clone_from(match are_related {
+            true => &predictions.means,
+            false => &predictions.orthogonal_distances,
+        });
+    }
+}
+
+impl UnbiasedProbe for ExactProbe<'_> {
+    fn predict_nodes(&mut self, buffers: &mut TrustBuffers, _: bool) {
+        self.measure_nodes(&buffers.nodes, &mut buffers.distances);
+    }
+}
+
+/// What the entry points and the links of the hits show.
+struct Observation {
+    relative_distance: f32,
+    /// In descending order.
+    isolations: [f32; JUDGED_HIT_COUNT],
+}
+
+/// Returns `None` if `distance`, within which the `hits` lie, is near.
+fn observe_hits(
+    probe: &mut impl UnbiasedProbe,
+    (view, rows): (&View, RowReader<'_>),
+    (hits, distance): (&[Neighbor], f32),
+    buffers: &mut TrustBuffers,
+) -> Option<Observation> {
+    let least_distance = probe.find_least_distance(hits.first()?.node.0, &view.entry_points);
+    let (mut relative_distance, node_limit) = (0.0, probe.get_node_limit());
+    for count in BACKGROUND_POINT_COUNTS {
+        buffers.nodes.clear();
+        (buffers.nodes).extend(view.get_sampled_points().iter().take(count));
+        probe.predict_nodes(buffers, false);
+        let distances = &mut buffers.distances;
+        distances.sort_unstable_by(f32::total_cmp);
+        // Unlike the median, the upper quartile is not among placeholders that are half of the nodes.
+        let quartile = distances.get(distances.len() * 3 / 4)?;
+        relative_distance = (distance - least_distance) / (quartile - least_distance);
+        if !(MAX_NEAR_DISTANCE..f32::INFINITY).contains(&relative_distance) {
+            return None;
+        }
+    }
+    let median = buffers.distances[buffers.distances.len() / 2];
+    let mut link_counts = [0; JUDGED_HIT_COUNT];
+    buffers.nodes.clear();
+    for (hit, link_count) in hits.iter().zip(&mut link_counts) {
+        let (row, start) = (&mut [0; MAX_ROW_WIDTH], buffers.nodes.len());
+        let targets = (rows.copy_words(hit.node.0, row).iter()).map(|word| word.wrapping_sub(1));
+        (buffers.nodes).extend(targets.filter(|&target| target < node_limit));
+        *link_count = buffers.nodes.len() - start;
+    }
+    probe.predict_nodes(buffers, true);
+    let (mut isolations, mut distances) = ([0.0; JUDGED_HIT_COUNT], &mut buffers.distances[..]);
+    for ((hit, link_count), isolation) in hits.iter().zip(link_counts).zip(&mut isolations) {
+        let own_distances;
+        (own_distances, distances) = distances.split_at_mut(link_count);
+        if link_count > JUDGED_LINK_INDEX && hit.distance < median {
+            let (_, link_distance, _) =
+                own_distances.select_nth_unstable_by(JUDGED_LINK_INDEX, f32::total_cmp);
+            *isolation = ((*link_distance - hit.distance) / (median - hit.distance)).max(0.0);
+        }
+    }
+    isolations.sort_unstable_by(|left, right| right.total_cmp(left));
+    Some(Observation {
+        relative_distance,
+        isolations,
+    })
+}
+
+/// Returns whether the query is foreign to all of `cells` if its last hit is at `hit_distance`, or `None` if
+/// none of them has a centroid.
+fn is_foreign_to_cells(
+    probe: CodeProbe<'_>,
+    (view, hit_distance): (&View, f32),
+    cells: impl Iterator<Item = usize>,
+    buffers: &mut TrustBuffers,
+) -> Option<bool> {
+    let (
+        centroids,
+        TrustBuffers {
+            nodes, distances, ..
+        },
+    ) = (&view.cells.centroids, buffers);
+    nodes.clear();
+    nodes.extend(
+        (cells.filter(|&cell| centroids.get_radius(cell).is_some())).map(|cell| cell as u32),
+    );
+    let get_code = |cell: u32| centroids.get_code(cell as usize);
+    probe.query.estimate_distances(nodes, get_code, distances);
+    probe.count_reads(nodes.len());
+    let pairs = nodes.iter().copied().zip(distances.iter().copied());
+    let (cell, distance) = pairs.min_by(|left, right| left.1.total_cmp(&right.1))?;
+    let [squared_distance, squared_hit_distance] = match probe.query.get_measure() {
+        Measure::Cosine => [2.0 * distance, 2.0 * hit_distance],
+        // The query is scaled to the norm of the cell's members.
+        Measure::InnerProduct => {
+            (probe.codes.origin_query).estimate_distances(&[cell], get_code, distances);
+            let radius = centroids.get_radius(cell as usize)?;
+            let squared_norm = distances[0] + radius * radius;
+            let scale = 2.0 * squared_norm.sqrt() / probe.query.compute_norm();
+            [
+                squared_norm + distances[0] + scale * distance,
+                2.0 * squared_norm + scale * hit_distance,
+            ]
+        }
+        _ => [distance, hit_distance],
+    };
+    let radius = centroids.estimate_typical_radius();
+    let compute_excess = |square: f32| (square / (radius * radius) - 1.0).max(0.0);
+    Some(
+        compute_excess(squared_hit_distance) * compute_excess(squared_distance)
+            > MAX_EXCESS_PRODUCT,
+    )
+}
+
+impl SearchQuery<'_> {
+    fn widen_limits(self) -> Self {
+        Self {
+            effort: self.effort.saturating_mul(WIDE_EFFORT_FACTOR),
+            distance_margin: self.distance_margin * WIDE_DISTANCE_MARGIN_FACTOR,
+            budget: self.budget.saturating_mul(WIDE_EFFORT_FACTOR),
+            escalation_budget: self.escalation_budget.saturating_mul(WIDE_EFFORT_FACTOR),
+            ..self
+        }
+    }
+}
+
+impl Graph {
+    /// Calls `search`, which fills the ranking and returns whether it has, and again with wider limits if
+    /// its hits need that. Returns `false` if the caller must scan.
+    pub(super) fn search_until_trusted(
+        &self,
+        query: SearchQuery<'_>,
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+        mut search: impl FnMut(SearchQuery<'_>, &mut SearchScratch) -> bool,
+    ) -> bool {
+        for query in [query, query.widen_limits()] {
+            let earlier_method = take(&mut scratch.work.method);
+            let is_answered = search(query, scratch);
+            let has_scanned = scratch.work.method >= Some(SearchMethod::CodeScan);
+            scratch.work.method = scratch.work.method.max(earlier_method);
+            if !is_answered || has_scanned || !query.checks_hits || vectors.has_failed() {
+                return is_answered;
+            }
+            let hits = take(&mut scratch.ranking.neighbors);
+            let escalation = self.judge_hits(query, &hits, None, vectors, scratch);
+            scratch.ranking.neighbors = hits;
+            if escalation != Escalation::WideSearch {
+                return escalation == Escalation::None;
+            }
+        }
+        true
+    }
+
+    /// Judges the sorted `hits` of the last search on `scratch`, which was for `query`. With a `radius`,
+    /// the search must have found all nodes within it.
+    pub fn judge_hits(
+        &self,
+        query: SearchQuery<'_>,
+        hits: &[Neighbor],
+        radius: Option<f32>,
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+    ) -> Escalation {
+        let (view, rows) = (self.read_view(query.pinned), self.read_rows(query.pinned));
+        let view: &View = &view;
+        // Without a pinned version, the quantizer may have been replaced since the search.
+        if let Some(codes) = view.codes.as_ref().filter(|_| query.pinned.is_none()) {
+            let (measure, code_query) = (self.config.metric, &mut scratch.code.query);
+            (codes.quantizer).prepare_query(
+                query.vector,
+                measure,
+                &mut scratch.encoding,
+                code_query,
+            );
+        }
+        let hits = &hits[..hits.len().min(JUDGED_HIT_COUNT)];
+        let distance = radius.unwrap_or(hits.last().map_or(0.0, |hit| hit.distance));
+        let (judged, buffers) = ((hits, distance), &mut scratch.trust_buffers);
+        let code_probe = (view.codes.as_ref()).map(|codes| scratch.code.create_probe(rows, codes));
+        let observation = match code_probe {
+            Some(mut probe) => observe_hits(&mut probe, (view, rows), judged, buffers),
+            None => {
+                let probe = &mut ExactProbe {
+                    rows,
+                    vectors,
+                    scratch: &mut scratch.exact,
+                };
+                observe_hits(probe, (view, rows), judged, buffers)
+            }
+        };
+        let Some(Observation {
+            relative_distance,
+            isolations,
+        }) = observation
+        else {
+            return Escalation::None;
+        };
+        let rank = usize::from(query.result_count >= MIN_LARGE_RESULT_COUNT && radius.is_none());
+        let is_isolated = isolations[rank] > MIN_ISOLATIONS[0];
+        let mut judge_cells = |cells: &mut dyn Iterator<Item = usize>| {
+            is_foreign_to_cells(code_probe?, (view, distance), cells, buffers)
+        };
+        // The cells of the hits usually spare the others.
+        let mut are_cells_far = || {
+            let hit_cells = rows.read_cells(&self.cells, hits.iter().map(|hit| hit.node.0));
+            judge_cells(&mut hit_cells.into_iter().map(usize::from)) != Some(false)
+                && judge_cells(&mut (0..view.cells.centroids.get_cell_count()))
+                    .unwrap_or(relative_distance > MIN_FOREIGN_DISTANCE)
+        };
+        // Among unequal norms under an inner product, every query would be foreign.
+        let is_foreign = (is_isolated || relative_distance > MIN_FAR_DISTANCE)
+            && view.get_norm_points().is_empty()
+            && are_cells_far();
+        if is_foreign || isolations[ISOLATED_HIT_COUNT - 1] > MIN_ISOLATIONS[1] {
+            Escalation::Scan
+        } else if is_isolated {
+            Escalation::WideSearch
+        } else {
+            Escalation::None
+        }
+    }
+}
