@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from harness import Node, encode_vector, wait_until
+from harness.recall import normalize_rows
 from harness.search import (
     build_knn_command,
     execute_commands,
@@ -73,3 +74,23 @@ def test_find_99_percent_of_the_matches_of_a_range_on_a_graph(primary: Node) -> 
     assert np.minimum(totals, 10).mean() >= 0.99 * 10
     if min(totals) < 10:
         pytest.xfail("only a scan proves that a range has no other match")
+
+
+def test_find_the_products_of_a_series_within_a_far_radius(primary: Node) -> None:
+    random = np.random.default_rng(1)
+    centers, series = (normalize_rows(random.standard_normal((n, 128))) for n in (2000, 1200))
+    attributes = random.standard_normal((150_000, 16)) @ random.standard_normal((16, 128))
+    vectors = normalize_rows(np.tile(centers, (75, 1)) + 0.6 * normalize_rows(attributes))
+    vectors[:14_400] = normalize_rows(vectors[:14_400] + 0.8 * np.repeat(series, 12, axis=0))
+    vectors, queries = random.permutation(vectors), vectors[:14_400:144]
+    schema = "SCHEMA v VECTOR HNSW 6 TYPE FLOAT32 DIM 128 DISTANCE_METRIC COSINE"
+    primary.execute("FT.CREATE", "i", *schema.split())
+    execute_commands(primary, (("HSET", n, "v", encode_vector(v)) for n, v in enumerate(vectors)))
+    wait_for_background_work(primary)
+    wait_until(lambda: get_vector_info(primary)["search_effort"], "a calibrated effort")
+
+    for query_set in (queries, series[:100]):
+        command = ("FT.SEARCH", "i", "@v:[VECTOR_RANGE 0.58 $q]", "LIMIT", 0, 0, "PARAMS", 2, "q")
+        replies = execute_commands(primary, ((*command, encode_vector(q)) for q in query_set))
+        expected_count = np.count_nonzero(1 - query_set @ vectors.T <= 0.58)
+        assert sum(reply[0] for reply in replies) >= 0.995 * expected_count

@@ -166,6 +166,7 @@ impl Calibrator {
             store,
             table,
             graph,
+            model,
             context: &mut self.context,
             scratch: &mut self.scratch,
             scan_schedules: &mut scan_schedules,

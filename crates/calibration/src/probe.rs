@@ -40,6 +40,8 @@ pub(crate) struct Prober<'a> {
     pub store: &'a Store,
     pub table: &'a Table,
     pub graph: &'a Graph,
+    /// The effort that searches have now.
+    pub model: &'a EffortModel,
     pub scratch: &'a mut SearchScratch,
     pub context: &'a mut SearchContext,
     /// Called every few hundred microseconds, except within a wide or filtered search.
@@ -167,7 +169,8 @@ impl Prober<'_> {
         levels.beam.min(WIDEST_LEVELS.beam)
     }
 
-    /// Raises all limits until the search finds `truth`, and then lowers one at a time.
+    /// Raises all limits until the search finds `truth`, and then lowers one at a time. A higher effort can
+    /// choose another method and miss more, so the effort in use is measured too.
     fn measure_misses(
         &mut self,
         query: &mut ProbeQuery,
@@ -175,6 +178,9 @@ impl Prober<'_> {
         neighbor_count: usize,
     ) -> Option<Measurement> {
         let (table, first_level) = (self.table, self.get_first_level());
+        let kind = SearchKind::new(query.request.is_some(), neighbor_count);
+        let used_levels = (self.model.find_levels(table, query.vector, kind))
+            .map(|levels| levels.raise_to(self.model.find_far_levels(kind, truth)));
         let mut count_misses = |levels| {
             let found = self.find_neighbors(query, levels, neighbor_count, false)?;
             let miss_count = count_missed_neighbors(table, truth, &found);
@@ -211,6 +217,11 @@ impl Prober<'_> {
                     _ => break,
                 }
             }
+        }
+        if let Some(levels) = used_levels.filter(|levels| {
+            levels.beam < EXACT_LEVEL && levels.raise_to(high_levels) != high_levels
+        }) {
+            uniform_counts.push((levels, count_misses(levels)?));
         }
         for (levels, miss_count) in uniform_counts {
             measurement.record_joint_misses(levels, miss_count);

@@ -219,9 +219,12 @@ pub fn refresh_due_cells(
     let task_length = MAX_REFRESH_FACTOR * target_size as usize;
     let due_cells = members.list_due_cells(member_count);
     let refresh_cell = |&cell: &CellId| {
-        let page_count = task_length
-            .max(member_count as usize)
-            .div_ceil(PAGE_ENTRY_COUNT);
+        // Without centroids, each task would make its own coarse cells of the whole index.
+        let page_count = match centroids.get_cell_count() {
+            0 => task_length,
+            _ => task_length.max(member_count as usize),
+        };
+        let page_count = page_count.div_ceil(PAGE_ENTRY_COUNT);
         let nodes = members.list_members(cell, page_count, view.header.counts.slot_count);
         let refresh_part = |nodes| {
             let refresher = Refresher {

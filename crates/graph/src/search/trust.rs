@@ -5,12 +5,12 @@
 //! the same. Two observations show that such vectors may exist:
 //!
 //! - A hit is *isolated*: the nodes that it links to are far from the query, so it was found by chance.
-//! - The query is *foreign*: its hits are far, and so are all cells.
+//! - The query is *foreign*: its hits are far, and so are all cells, or the hits lie in a distant cluster.
 //!
 //! Invariant: the decision depends only on the query, the hits and the pinned version, and uses only
 //! operations that round alike on all platforms. `journal/far-hits.md` has the measurements.
 
-use super::link_probe::LinkProbe;
+use super::link_probe::{LinkLists, LinkProbe};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::{Neighbor, RowReader, SearchMethod, SearchQuery, SearchScratch};
 use crate::config::MAX_ROW_WIDTH;
@@ -41,6 +41,10 @@ const ISOLATED_HIT_COUNT: usize = 3;
 /// than this. Without cells it is foreign if its hits are beyond the second relative distance.
 const MAX_EXCESS_PRODUCT: f32 = 0.9;
 const MIN_FOREIGN_DISTANCE: f32 = 0.56;
+/// A range must find 99% of its matches, which links do only within this relative distance.
+const MAX_RANGE_DISTANCE: f32 = 0.48;
+/// So is the query of a traversal if the links of its hits are this many times shorter than the way to them.
+const MAX_LINK_MULTIPLE: f32 = 2.6;
 /// The factors of a widened search: on its beam width and budgets, and on its distance margin.
 const WIDE_EFFORT_FACTOR: u32 = 4;
 const WIDE_DISTANCE_MARGIN_FACTOR: f32 = 1.6;
@@ -59,6 +63,7 @@ pub(super) struct TrustBuffers {
     nodes: Vec<u32>,
     distances: Vec<f32>,
     predictions: DistancePredictions,
+    lists: LinkLists,
 }
 
 /// Measures without the bias of an estimate, which takes the residuals to be parallel.
@@ -90,6 +95,8 @@ impl UnbiasedProbe for ExactProbe<'_> {
 /// What the entry points and the links of the hits show.
 struct Observation {
     relative_distance: f32,
+    /// The distance of the middle or the last hit from the query, in lengths of its median link: the lower.
+    link_multiple: f32,
     /// In descending order.
     isolations: [f32; JUDGED_HIT_COUNT],
 }
@@ -139,8 +146,29 @@ fn observe_hits(
     isolations.sort_unstable_by(|left, right| right.total_cmp(left));
     Some(Observation {
         relative_distance,
+        link_multiple: measure_link_multiple(probe, rows, hits, &mut buffers.lists),
         isolations,
     })
+}
+
+/// `hits` must not be empty.
+fn measure_link_multiple(
+    probe: &mut impl LinkProbe,
+    rows: RowReader<'_>,
+    hits: &[Neighbor],
+    lists: &mut LinkLists,
+) -> f32 {
+    lists.clear_lists();
+    for hit in [hits[hits.len() / 2], hits[hits.len() - 1]] {
+        lists.push_row(rows, hit.node.0, probe.get_node_limit());
+    }
+    probe.measure_links(lists);
+    let multiples = lists.ranges.iter().map(|range| {
+        let (query_length, lengths) = lists.lengths[range.clone()].split_at_mut(1);
+        lengths.sort_unstable_by(f32::total_cmp);
+        (lengths.get(lengths.len() / 2)).map_or(0.0, |length| query_length[0] / length)
+    });
+    multiples.fold(f32::INFINITY, f32::min)
 }
 
 /// Returns whether the query is foreign to all of `cells` if its last hit is at `hit_distance`, or `None` if
@@ -183,10 +211,8 @@ fn is_foreign_to_cells(
     };
     let radius = centroids.estimate_typical_radius();
     let compute_excess = |square: f32| (square / (radius * radius) - 1.0).max(0.0);
-    Some(
-        compute_excess(squared_hit_distance) * compute_excess(squared_distance)
-            > MAX_EXCESS_PRODUCT,
-    )
+    let [hit_excess, cell_excess] = [squared_hit_distance, squared_distance].map(compute_excess);
+    Some(hit_excess * cell_excess > MAX_EXCESS_PRODUCT)
 }
 
 impl SearchQuery<'_> {
@@ -215,13 +241,16 @@ impl Graph {
             let earlier_method = take(&mut scratch.work.method);
             let is_answered = search(query, scratch);
             let has_scanned = scratch.work.method >= Some(SearchMethod::CodeScan);
-            scratch.work.method = scratch.work.method.max(earlier_method);
-            if !is_answered || has_scanned || !query.checks_hits || vectors.has_failed() {
-                return is_answered;
-            }
             let hits = take(&mut scratch.ranking.neighbors);
-            let escalation = self.judge_hits(query, &hits, None, vectors, scratch);
+            let escalation = match is_answered {
+                false => Escalation::Scan,
+                true if has_scanned || !query.checks_hits || vectors.has_failed() => {
+                    Escalation::None
+                }
+                true => self.judge_hits(query, &hits, None, vectors, scratch),
+            };
             scratch.ranking.neighbors = hits;
+            scratch.work.method = scratch.work.method.max(earlier_method);
             if escalation != Escalation::WideSearch {
                 return escalation == Escalation::None;
             }
@@ -251,6 +280,11 @@ impl Graph {
                 code_query,
             );
         }
+        // In a range, those around the radius say most about the missing ones.
+        let inner_count = radius.map_or(0, |radius| {
+            hits.partition_point(|hit| hit.distance <= radius)
+        });
+        let hits = &hits[inner_count.saturating_sub(JUDGED_HIT_COUNT * 2 / 3)..];
         let hits = &hits[..hits.len().min(JUDGED_HIT_COUNT)];
         let distance = radius.unwrap_or(hits.last().map_or(0.0, |hit| hit.distance));
         let (judged, buffers) = ((hits, distance), &mut scratch.trust_buffers);
@@ -268,12 +302,18 @@ impl Graph {
         };
         let Some(Observation {
             relative_distance,
+            link_multiple,
             isolations,
         }) = observation
         else {
             return Escalation::None;
         };
-        let rank = usize::from(query.result_count >= MIN_LARGE_RESULT_COUNT && radius.is_none());
+        if radius.is_some()
+            && (relative_distance > MAX_RANGE_DISTANCE || isolations[0] > MIN_ISOLATIONS[0])
+        {
+            return Escalation::Scan;
+        }
+        let rank = usize::from(query.result_count >= MIN_LARGE_RESULT_COUNT);
         let is_isolated = isolations[rank] > MIN_ISOLATIONS[0];
         let mut judge_cells = |cells: &mut dyn Iterator<Item = usize>| {
             is_foreign_to_cells(code_probe?, (view, distance), cells, buffers)
@@ -285,10 +325,13 @@ impl Graph {
                 && judge_cells(&mut (0..view.cells.centroids.get_cell_count()))
                     .unwrap_or(relative_distance > MIN_FOREIGN_DISTANCE)
         };
+        // A filter that needs a cell search leaves such hits to any query.
+        let is_distant_cluster = link_multiple > MAX_LINK_MULTIPLE
+            && scratch.work.method != Some(SearchMethod::CellSearch);
         // Among unequal norms under an inner product, every query would be foreign.
         let is_foreign = (is_isolated || relative_distance > MIN_FAR_DISTANCE)
             && view.get_norm_points().is_empty()
-            && are_cells_far();
+            && (is_distant_cluster || are_cells_far());
         if is_foreign || isolations[ISOLATED_HIT_COUNT - 1] > MIN_ISOLATIONS[1] {
             Escalation::Scan
         } else if is_isolated {

@@ -14,11 +14,11 @@ const NODE_COUNT: usize = 40_000;
 const CLUSTER_COUNT: usize = 50;
 const RESULT_COUNT: usize = 10;
 
-struct Source<'a> {
+pub struct Source<'a> {
     /// Sorted.
-    matches: &'a [SlotIndex],
+    pub matches: &'a [SlotIndex],
     /// Without them a search lists the matches once it has measured enough other nodes.
-    has_sketches: bool,
+    pub has_sketches: bool,
 }
 
 impl NodeFilter for Source<'_> {
@@ -84,9 +84,9 @@ fn search_cells(
 }
 
 /// Checks the recall among every third live node, that sketches change no result, and that a search
-/// ends early.
+/// ends early. Returns the mean codes that a search measures among those nodes, and among all.
 #[track_caller]
-fn check_searches(table: &Table, queries: &[Vector]) {
+fn check_searches(table: &Table, queries: &[Vector]) -> [usize; 2] {
     let live_nodes = &table.list_live_nodes();
     let matches = &Vec::from_iter(live_nodes.iter().copied().step_by(3));
     let (mut found_count, mut code_counts) = (0, [0; 2]);
@@ -121,6 +121,7 @@ fn check_searches(table: &Table, queries: &[Vector]) {
         matches.len(),
         live_nodes.len()
     );
+    code_counts
 }
 
 struct Clusters {
@@ -143,7 +144,7 @@ impl Clusters {
     fn generate_vectors(&mut self, count: usize) -> Vec<Vector> {
         let mut vectors = self.generator.generate_vectors(count);
         for vector in &mut vectors {
-            let center = &self.centers[self.generator.rng.random_range(0..CLUSTER_COUNT)];
+            let center = &self.centers[self.generator.rng.random_range(0..self.centers.len())];
             (vector.iter_mut().zip(center)).for_each(|(value, center)| *value += center);
         }
         vectors
@@ -241,4 +242,20 @@ fn find_isolated_matches_and_keep_the_results_of_a_pinned_version() {
         .iter()
         .map(|vector| search_vector(Some(pinned), vector));
     assert_eq!(Vec::from_iter(actual), expected);
+}
+
+/// The nearest 280 matches, which must become stable, lie in the query's cluster.
+#[test]
+fn measure_fewer_codes_than_a_scan_among_separate_clusters() {
+    let mut clusters = Clusters::new(5, 0.0);
+    (clusters.centers.iter_mut().flatten()).for_each(|value| *value *= 2.0);
+    clusters.centers.truncate(CLUSTER_COUNT / 2);
+    // The first refresh of the cells takes more nodes on more threads.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(32).build();
+    let table = pool.unwrap().install(|| clusters.build_table(Metric::L2));
+    let code_counts = check_searches(&table, &clusters.generate_vectors(30));
+    assert!(
+        code_counts[0] < NODE_COUNT / 3 && code_counts[1] < NODE_COUNT / 2,
+        "code_counts are {code_counts:?}"
+    );
 }

@@ -14,6 +14,7 @@ mod minorities;
 mod norm_bands;
 mod pending;
 mod precision;
+mod rare_directions;
 mod recall;
 mod replication;
 mod slot_reuse;
