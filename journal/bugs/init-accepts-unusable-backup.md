@@ -12,7 +12,7 @@ A directory was a backup only if it had a log, and otherwise passed for empty. A
 
 ## Fix
 
-A node does not start on a checkpoint without a log in a directory that no node has used. `INIT` ends the redo at the backup's last entry, as `FAILOVER FORCE` does, and forms the cluster only once the store is verified. A load that is repeated after a read error counts as damage; it had made `vecgraft init` loop for ever.
+A node does not start on a checkpoint without a log in a directory that no node has used. The log includes its status file: a second tester (a model) showed that a cut segment passes without it. `INIT` ends the redo at the backup's last entry, as `FAILOVER FORCE` does, and forms the cluster only once the store is verified. A load that is repeated after a read error counts as damage; it had made `vecgraft init` loop for ever.
 
 Cost: the verification moves ahead of the reply to `INIT`, which says to repeat it after 4 s, as during the load.
 

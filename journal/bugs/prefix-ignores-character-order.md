@@ -6,8 +6,8 @@ Found by an independent tester (a model), whose part was clients and connectors.
 
 **Cause.** Each such character is a word, and a term with `*` became a conjunction of its words.
 
-**Fix.** The words of a term without a separator must be consecutive in the value, those beside the `*` as parts. A first attempt made a phrase of the words that
-seemed whole. An independent tester (a model) showed that it missed Thai titles, where a mark extends the last character.
+**Fix.** Each run of words without a separator must be consecutive in the value, its outer two as parts. A first attempt made a phrase of the words that
+seemed whole. An independent tester (a model) showed that it missed Thai titles, where a mark extends the last character. A second left out every term with a point, as another such tester showed.
 
 **Cost.** Such a term reads the values of the documents that have all its words.
 

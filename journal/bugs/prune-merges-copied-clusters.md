@@ -12,9 +12,9 @@ Backups were grouped by cluster id, which a copy shares.
 
 ## Fix
 
-A backup expires only in favor of successors: backups with the same id and name whose lineage continues its own. A forced history is a successor only of backups that were taken before it. The name alone would not have separated unnamed copies. The manifest has the lineage as an optional field, which 0.4.0 ignores; for its manifests the id, the name and that order in time decide.
+A backup expires only in favor of successors: backups with the same id and name whose lineage continues its own. A forced history succeeds no earlier one. A first attempt let it succeed the backups from before its own, and an independent tester (a model) showed that a rehearsal on a forced copy then displaced all backups of the running original. The name alone would not have separated unnamed copies. The manifest has the lineage as an optional field, which 0.4.0 ignores; for its manifests the id, the name and the order in time decide.
 
-Cost: the last `N` backups of a history that another one has left without a force, or of a cluster before it got a name, stay until `delete` removes them.
+Cost: the last `N` backups of a history that another one has left, or of a cluster before it got a name, stay until `delete` removes them.
 
 ## Test
 

@@ -112,11 +112,13 @@ def test_refuse_a_backup_with_a_damaged_vector(cluster: Cluster, voter_count: in
         cluster.initialize_voters(voters)
 
 
-def test_refuse_to_start_on_a_backup_without_its_log(cluster: Cluster) -> None:
+@pytest.mark.parametrize("pattern", ["*", "status"])
+def test_refuse_to_start_on_a_backup_without_its_log(cluster: Cluster, pattern: str) -> None:
     node = cluster.start_primary(cluster_name="original")
     node.execute("BACKUP", "nightly")
     replace_disk_with_backup(node, has_state=False)
-    shutil.rmtree(node.data_directory / "log")
+    for path in (node.data_directory / "log").glob(pattern):
+        path.unlink()
 
     for _ in range(2):
         assert node.spawn(cluster_name="restored").wait_for_exit(20) == 1

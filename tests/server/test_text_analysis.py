@@ -171,6 +171,9 @@ def test_keep_the_order_of_characters_beside_a_star(primary):
         primary.execute("HSET", title, "title", title)
     for query in ["上海*", "*上海", "*上海*", "上海市ip*"]:
         assert search_keys(primary, query) == ["上海市 iphone"], query
+    for title in ["2.0蜜蜂", "2.0蜂蜜"]:
+        primary.execute("HSET", title, "title", title)
+    assert search_keys(primary, "2.0蜜蜂*") == ["2.0蜜蜂"]
     # Most of these prefixes end before a mark, which belongs to the same word.
     title = "รองเท้าผ้าใบ"
     primary.execute("HSET", "thai", "title", title)

@@ -5,6 +5,7 @@ import json
 import os
 import resource
 import shutil
+import signal
 import threading
 from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
@@ -29,6 +30,7 @@ from faulty_s3 import FaultyS3, S3Request
 from stored_keys import StoredKeys, find_file, overwrite_bytes, pad_log
 
 from harness import Cluster, wait_until
+from harness.interchange import finish_command, start_command
 from harness.search import execute_commands
 
 
@@ -391,3 +393,22 @@ def test_change_no_file_in_a_refused_start_on_an_unfinished_restore(
     paths = set(node.data_directory.rglob("*"))
     assert node.spawn().wait_for_exit() == 1
     assert set(node.data_directory.rglob("*")) == paths
+
+
+def test_report_no_success_of_a_deleted_backup_with_the_same_name(
+    cluster: Cluster, repository: Repository
+) -> None:
+    primary = cluster.start_primary(**repository.flags)
+    create_backup(primary, "nightly")
+    repository.run_command("delete", "nightly")
+    repository.hold_backups()
+    with start_command(
+        f"backup create nightly --address {primary.address}", cluster.directory
+    ) as job:
+        assert "started" in job.stdout.readline()
+        job.send_signal(signal.SIGSTOP)
+        primary.execute("BACKUP.CANCEL")
+        wait_for_state(primary, "failed")
+        primary.execute("BACKUP.START", "other")
+        job.send_signal(signal.SIGCONT)
+        finish_command(job, expected_status=1)

@@ -27,15 +27,16 @@ impl ListedBackup {
     /// directory share their cluster id, and only their names or lineages tell them apart.
     fn is_successor(&self, other: &Self) -> bool {
         let (own_summary, summary) = (&self.summary, &other.summary);
-        let relation = (other.lineage.as_ref().zip(self.lineage.as_ref()))
-            .map(|(lineage, own)| lineage.compare_history(Position(summary.position), own));
         own_summary.cluster_id == summary.cluster_id
             && own_summary.cluster_name == summary.cluster_name
-            && match relation {
-                Some(HistoryRelation::Prefix) => true,
-                // The original of a forced history may still run, and write backups at lower positions.
-                None | Some(HistoryRelation::Superseded { .. }) => own_summary.time >= summary.time,
-                Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster) => false,
+            && match other.lineage.as_ref().zip(self.lineage.as_ref()) {
+                // A force also starts a rehearsal on a copy, beside which the original still runs.
+                Some((lineage, own)) => {
+                    lineage.compare_history(Position(summary.position), own)
+                        == HistoryRelation::Prefix
+                        && lineage.find_last_force() == own.find_last_force()
+                }
+                None => own_summary.time >= summary.time,
             }
     }
 }
@@ -245,7 +246,14 @@ mod tests {
         let copied = create_backups([first, second, ("a8", 9, false), ("a9", 9, false)]);
         assert_eq!(list_expired_names(&copied, 1).await, ["a8", "a3"]);
         let abandoned = create_backups([first, second, ("a8", 9, true), ("a9", 9, true)]);
-        assert_eq!(list_expired_names(&abandoned, 1).await, ["a8", "a4", "a3"]);
+        assert_eq!(list_expired_names(&abandoned, 1).await, ["a8", "a3"]);
+        let unchanged = create_backups([
+            ("a1", 7, false),
+            ("a2", 7, false),
+            ("a8", 9, true),
+            ("a9", 9, true),
+        ]);
+        assert_eq!(list_expired_names(&unchanged, 1).await, ["a8", "a1"]);
         let continued = create_backups([first, ("a8", 9, true), ("a9", 9, true), second]);
         assert_eq!(list_expired_names(&continued, 1).await, ["a8", "a3"]);
         let mut without_lineages = continued;

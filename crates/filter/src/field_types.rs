@@ -6,7 +6,7 @@
 use crate::geo::{Circle, encode_point, parse_point};
 use crate::numeric_index::{encode_key, parse_numeric};
 use bytes::Bytes;
-use vecgraft_model::{Affix, FieldKind, GeoPoint, quote_bytes};
+use vecgraft_model::{FieldKind, GeoPoint, quote_bytes};
 
 /// Returns the number under which a value is indexed, or `None` if it is invalid or `kind` has terms.
 #[inline]
@@ -54,11 +54,10 @@ fn join_words(text: &[u8]) -> Vec<u8> {
 }
 
 impl ValueCheck {
-    /// The words of `phrase`, of which there is at least one, are consecutive. One beside a `*` is a part.
-    pub fn from_partial_phrase(phrase: &[u8], affix: Affix) -> Self {
+    /// The words of `phrase`, of which there are several, are consecutive. The outer two may be parts.
+    pub fn from_partial_phrase(phrase: &[u8]) -> Self {
         let joined = Bytes::from(join_words(phrase));
-        let end = joined.len() - usize::from(affix != Affix::Suffix);
-        Self::HasWords(joined.slice(usize::from(affix != Affix::Prefix)..end))
+        Self::HasWords(joined.slice(1..joined.len() - 1))
     }
 
     pub fn matches_value(&self, kind: &FieldKind, value: &[u8]) -> bool {

@@ -67,8 +67,9 @@ impl Compiler<'_> {
                 let mut operands = Vec::from_iter(words.iter().enumerate().map(compile_word));
                 // Chinese, Japanese and Thai have several words without a separator between them.
                 let is_separator = |byte: &u8| byte.is_ascii() && !byte.is_ascii_alphanumeric();
-                if words.len() > 1 && !phrase.iter().any(is_separator) {
-                    let check = ValueCheck::from_partial_phrase(phrase, affix);
+                let runs = phrase.split(is_separator);
+                for run in runs.filter(|run| split_words(run).nth(1).is_some()) {
+                    let check = ValueCheck::from_partial_phrase(run);
                     let checks = field_indexes.iter().map(|&field_index| Predicate::Value {
                         field_index,
                         check: check.clone(),

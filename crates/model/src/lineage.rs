@@ -80,6 +80,12 @@ impl Lineage {
         self.leaderships.last().map(|leadership| leadership.nonce)
     }
 
+    pub fn find_last_force(&self) -> Option<&Leadership> {
+        self.leaderships
+            .iter()
+            .rfind(|leadership| leadership.is_forced)
+    }
+
     pub fn push_leadership(&mut self, leadership: Leadership) {
         if self.leaderships.len() > MAX_RECENT_LEADERSHIP_COUNT {
             self.leaderships.remove(1);

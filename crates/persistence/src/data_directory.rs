@@ -65,9 +65,11 @@ pub fn lock_complete_directory(directory: &Path) -> Result<File, PersistenceErro
         let names = list_file_names(&directory.join(subdirectory));
         names.map(|names| names.iter().any(|name| is_match(name)))
     };
-    // A node would take it for an empty directory, on which `INIT` forms an empty cluster.
+    // Without a segment `INIT` would form an empty cluster, and only the status tells where the log ends.
+    let has_log = has_file(LOG_DIRECTORY, is_segment_file_name)?
+        && has_file(LOG_DIRECTORY, |name| name == vecgraft_log::STATUS_FILE_NAME)?;
     if has_file(CHECKPOINT_DIRECTORY, is_chunk_file_name)?
-        && !has_file(LOG_DIRECTORY, is_segment_file_name)?
+        && !has_log
         && !fs_err::exists(directory.join("lock"))?
     {
         return Err(PersistenceError::IncompleteCopy { directory });

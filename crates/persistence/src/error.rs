@@ -60,7 +60,7 @@ pub enum PersistenceError {
         expected_position: u64,
     },
     #[error(
-        "data directory {directory:?} holds a checkpoint without a log, as after an interrupted copy of a backup: copy it again into an empty directory"
+        "data directory {directory:?} holds a checkpoint without a whole log, as after an interrupted copy of a backup: copy it again into an empty directory"
     )]
     IncompleteCopy { directory: PathBuf },
     #[error(transparent)]

@@ -10,7 +10,7 @@ use vecgraft_backup::{
     delete_expired_backups, describe_error, get_runtime, list_backups, restore_backup,
     verify_backup,
 };
-use vecgraft_client::{Connection, ConnectionOptions};
+use vecgraft_client::{Connection, ConnectionOptions, Info};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
@@ -95,17 +95,22 @@ fn print_progress(processed_bytes: u64, total_bytes: u64, transferred_bytes: u64
     );
 }
 
-/// Returns the connection to the node that has started the backup, and the backup's name.
-fn start_backup(options: &ConnectionOptions, name: Option<&str>) -> Result<(Connection, String)> {
+/// Returns the connection to the node that has started the backup, the backup's name, and the node's
+/// `INFO` from before.
+fn start_backup(
+    options: &ConnectionOptions,
+    name: Option<&str>,
+) -> Result<(Connection, String, Info)> {
     let (cluster, mut errors) = (options.create_cluster()?, Vec::new());
     let arguments = Vec::from_iter(["BACKUP.START"].into_iter().chain(name));
     for node_index in 0..options.addresses.len() {
         let request_start = || -> Result<_> {
             let mut connection = cluster.connect_node(node_index)?;
-            let is_ready = connection.fetch_info()?.get_text("is_ready") != "0";
+            let info = connection.fetch_info()?;
+            let is_ready = info.get_text("is_ready") != "0";
             ensure!(is_ready, "{} is not ready", connection.get_address());
             let name = connection.call_command(&arguments)?.get_text()?.to_owned();
-            Ok((connection, name))
+            Ok((connection, name, info))
         };
         match request_start() {
             Ok(started) => return Ok(started),
@@ -118,7 +123,7 @@ fn start_backup(options: &ConnectionOptions, name: Option<&str>) -> Result<(Conn
 }
 
 fn create_backup(options: &ConnectionOptions, name: Option<&str>) -> Result<()> {
-    let (mut connection, name) = start_backup(options, name)?;
+    let (mut connection, name, first_info) = start_backup(options, name)?;
     eprintln!("backup {name} started on {}", connection.get_address());
     let mut report_time = Instant::now();
     loop {
@@ -129,8 +134,12 @@ fn create_backup(options: &ConnectionOptions, name: Option<&str>) -> Result<()> 
             Some("running") => {}
             Some("failed") => bail!("backup {name} failed: {}", info.get_text("backup_error")),
             _ => {
+                // The last success of this name can be a backup that was deleted before this one.
+                let [first_failures, failures] =
+                    [&first_info, &info].map(|own| own.get_text("backup_failure_count"));
                 ensure!(
-                    info.get_text("backup_last_success_name") == name,
+                    info.get_text("backup_last_success_name") == name
+                        && (state.is_some() || failures == first_failures),
                     "the outcome of backup {name} is unknown: another backup has started"
                 );
                 let position = info.get_text("backup_last_success_position");
