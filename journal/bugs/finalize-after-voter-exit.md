@@ -10,4 +10,4 @@
 
 **Cost.** One handshake for each voter.
 
-**Test.** `test_finalize_no_upgrade_after_the_exit_of_the_former_primary`.
+**Test.** `test_finalize_no_upgrade_by_the_last_report_of_a_voter`.

@@ -151,11 +151,17 @@ def test_refuse_writes_on_a_lone_primary_that_must_be_durable(cluster: Cluster) 
     assert try_write(primary) == "OK"
 
 
-def test_finalize_no_upgrade_after_the_exit_of_the_former_primary(cluster: Cluster) -> None:
+@pytest.mark.parametrize("fault", ["exit", "pause"])
+def test_finalize_no_upgrade_by_the_last_report_of_a_voter(cluster: Cluster, fault: str) -> None:
     primary, *followers = voters = cluster.start_voters(failpoints="next-version")
     wait_for_voters(voters)
     wait_until(lambda: all(v.get_info()["voting_voter_count"] == "3" for v in voters), "the list")
-    assert primary.terminate() == 0
+    stopped = primary if fault == "exit" else followers[0]
+    if fault == "exit":
+        assert stopped.terminate() == 0
+    else:
+        stopped.pause()
 
-    with pytest.raises(redis.ResponseError, match=f"{primary.address} is unreachable"):
-        cluster.wait_for_primary(followers).execute("UPGRADE", "FINALIZE")
+    others = [voter for voter in voters if voter is not stopped]
+    with pytest.raises(redis.ResponseError, match=f"{stopped.address} is unreachable"):
+        cluster.wait_for_primary(others).execute("UPGRADE", "FINALIZE")
