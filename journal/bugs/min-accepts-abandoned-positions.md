@@ -11,6 +11,7 @@
 | Nine forces | The header dropped the oldest of eight ranges | It holds 64, and merges the oldest two |
 
 **What failed.** The first version merged all ranges, and took them for unused. A sibling that had recorded the other's positions first then hid its own. An independent tester (a model) found that; only the latest force's range counts as unused now.
+Seed 7894 of the random simulation showed that a force with a slow clock could start below a sibling that was still loading, which then never followed. The start now also exceeds the ranges in the headers of the reached nodes.
 
 **Cost.** A position that two writes can have had gets the error although one of them is kept. That includes the last writes of a restarted follower whose commit index lagged. A header grows by up to 18 bytes for each of 64 forces.
 

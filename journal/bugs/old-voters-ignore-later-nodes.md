@@ -18,6 +18,7 @@ Rank alone is no evidence, because a group on old disks has the higher term, and
 
 **What failed.** An independent tester (a model) found two faults in the first version of the claim across clusters. The replica of an accidental empty cluster fenced the real primary; now only the process that has created a cluster yields.
 And a primary of 0.4.0 took that claim for one of its own cluster; it now gets no voters to compare.
+The random simulation found two more in the claim of a node that knows of a force: a pending force sent it and was then undone, and a fenced voter that followed the forced history stayed fenced.
 
 **Cost.** A formation, which includes each start of a lone primary, begins no earlier than 250 ms after the start, and takes up to 1 s longer if a known node is silent.
 An emptied lone primary without a name waits while its former replica runs. Voters that are all rolled back on purpose wait for `FAILOVER FORCE` while a replica has later writes. Participants of release 0.4.0 check nothing.

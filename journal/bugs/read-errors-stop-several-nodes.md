@@ -35,4 +35,4 @@ fails for good just then.
 Two later checks on real processes lost no write, and all voters returned: 12 seeds of shared read errors with a restart of the primary before, during or after
 their end, and 6 seeds of 60 s in which each voter's errors came and went between kills.
 
-**Tests.** `tests/storage/test_unreadable_files.py`, and two in `crates/lifecycle/src/tests.rs`.
+**Tests.** `tests/storage/test_unreadable_files.py`, with an expected failure for a restart of all, and two in `crates/lifecycle/src/tests.rs`.

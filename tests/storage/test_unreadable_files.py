@@ -191,3 +191,22 @@ def test_upgrade_after_a_first_start_with_an_unreadable_manifest(cluster: Cluste
     # A node that took its files for a backup would begin a new cluster.
     wait_for_log_line(primary, "new_cluster_id: None")
     assert "new_cluster_id: Some" not in primary.read_log()
+
+
+@pytest.mark.xfail(
+    reason="without a primary, nothing shows that the log is redundant",
+    strict=True,
+    raises=AssertionError,
+)
+def test_start_all_voters_while_one_has_an_unreadable_log(cluster: Cluster) -> None:
+    *others, voter = voters = cluster.start_voters()
+    kill_nodes(voters)
+    preload_failing_reads(cluster, [voter]).hardlink_to(find_file(voter, "log/*.segment"))
+    for node in others:
+        node.start()
+    try:
+        voter.start()
+    except AssertionError:
+        voter.wait_for_exit()
+        raise
+    cluster.wait_for_primary(voters)

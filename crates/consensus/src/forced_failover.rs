@@ -219,7 +219,14 @@ impl Supervisor {
             false => committed_position,
         };
         ancestry.record_other_positions(abandoned_positions);
-        let skipped_ends = ancestry.skipped_positions.iter().map(|range| range.end);
+        // A node that is still loading has yet to reach the start of its own forced history.
+        let ancestries = peers
+            .iter()
+            .map(|peer| &peer.state.ancestry)
+            .chain([&ancestry]);
+        let skipped_ends = ancestries
+            .flat_map(|a| &a.skipped_positions)
+            .map(|range| range.end);
         let positions = peers.iter().map(|peer| peer.position).chain(skipped_ends);
         let position = positions.fold(end_position, Ord::max);
         let unix_ms = self.context.get_cluster_unix_ms();
