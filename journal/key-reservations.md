@@ -30,7 +30,7 @@ A confirmation is now ignored only if it is over 3 s late, when its router may h
 | One direct client, on a key that eight clients write through a router with a round trip of 20 ms: median in ms | 6.1, 8.7, 9.0 | 23.3, 24.8, 5.2 |
 | The same client on another key | 3.1, 7.3, 3.5 | 4.1, 6.9, 4.2 |
 
-So a write of a contended key costs up to one round trip of the farthest router that writes it. A whole round of another router waits with it.
+So a write of a contended key costs up to one round trip of the farthest router that writes it. A whole round of another router waits with it, because a link keeps the order of its writes. An independent tester (a model) shared one counter with a router 100 ms away: a near router's unrelated writes then took 41 to 56 ms, and 10 to 11 ms in 0.4.0.
 
 ## The simulation
 

@@ -11,7 +11,7 @@
 1. The one that stayed longer in their last shared leadership. That is proof, unless the disk was copied while its node was stopped.
 2. The one that several voters serve.
 3. One that has been served or is still reported.
-4. The one without a primary, because a primary loses only its own past. A running router does not apply this to several voters.
+4. The one without a primary, because a primary loses only its own past. A running router does not apply this to several voters, or to a history that it has rejected. An independent tester (a model) found the latter missing: the router left a restored primary for a replica of its old disk.
 
 The first attempt took a read replica that does not serve for evidence. But a fenced voter reports itself as one, with the current voters.
 

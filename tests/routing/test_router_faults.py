@@ -480,7 +480,7 @@ def test_write_nothing_to_a_primary_whose_successor_is_unreachable(cluster: Clus
 
     def force_failover() -> bool:
         with contextlib.suppress(redis.ResponseError):
-            forced_node.execute("FAILOVER", "FORCE")
+            forced_node.execute("FAILOVER", "FORCE", "DISCARD")
         return forced_node.is_primary()
 
     # The router then learns of the force only through the replica.

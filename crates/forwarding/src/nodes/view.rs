@@ -5,12 +5,13 @@
 
 use super::reports::NodeReport;
 use crate::{AbandonedPositions, LinkError, Target};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use vecgraft_model::{
-    HistoryRelation, Lineage, NodeAddress, NodeRole, NodeStatus, Position, ServingState,
+    HistoryPoint, HistoryRelation, Lineage, NodeAddress, NodeRole, NodeStatus, Position,
+    ServingState,
 };
 
 /// An unreachable node is forgotten once a cluster with a primary has not listed it for this long.
@@ -85,6 +86,8 @@ pub struct ClusterView {
     /// The highest position that a node has reported with `lineage`.
     position: Position,
     evidence: HistoryEvidence,
+    /// The leaderships that the router has taken for those of old disks.
+    old_disk_nonces: BTreeSet<u64>,
     abandoned_positions: Vec<Range<Position>>,
     list_time: Option<Instant>,
 }
@@ -98,6 +101,7 @@ impl ClusterView {
             lineage: Arc::default(),
             position: Position(0),
             evidence: HistoryEvidence::default(),
+            old_disk_nonces: BTreeSet::new(),
             abandoned_positions: Vec::new(),
             list_time: None,
         }
@@ -273,7 +277,15 @@ impl ClusterView {
             }
             (HistoryRelation::Superseded { .. }, _) => true,
             (HistoryRelation::Diverged { .. }, HistoryRelation::Diverged { .. }) => {
-                self.has_selected_old_disk(report, is_first_selection)
+                let is_later = self.has_selected_old_disk(report, is_first_selection);
+                self.old_disk_nonces.extend(match is_later {
+                    true => own_nonce,
+                    false if report.status.role == NodeRole::Primary => {
+                        report.lineage.get_latest_nonce()
+                    }
+                    false => None,
+                });
+                is_later
             }
             _ => false,
         };
@@ -307,6 +319,10 @@ impl ClusterView {
     /// because they have diverged without a force.
     fn has_selected_old_disk(&self, report: &NodeReport, is_first_selection: bool) -> bool {
         let evidence = HistoryEvidence::from_report(report);
+        let is_known_old_disk = self.old_disk_nonces.iter().any(|&nonce| {
+            let position = Position(0);
+            (report.lineage).is_applied_at(position, HistoryPoint { nonce, position })
+        });
         let get_rank = |lineage: &Lineage, position, evidence, other: &Lineage| {
             let holders = self.iterate_reports().map(|(_, node)| node).filter(|node| {
                 lineage.compare_history(position, &node.lineage) == HistoryRelation::Prefix
@@ -319,8 +335,10 @@ impl ClusterView {
                 is_durable,
                 evidence != HistoryEvidence::NotServed || !roles.is_empty(),
                 // A replica keeps the history that its primary has lost. But a router does not leave
-                // several voters for a replica, which may have followed an old disk itself.
-                !roles.contains(&NodeRole::Primary) && (is_first_selection || !is_durable),
+                // several voters for a replica, which may have followed an old disk itself, nor any
+                // history for one that it has rejected.
+                !roles.contains(&NodeRole::Primary)
+                    && (is_first_selection || !(is_durable || is_known_old_disk)),
             )
         };
         get_rank(&report.lineage, report.position, evidence, &self.lineage)

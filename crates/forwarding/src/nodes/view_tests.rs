@@ -1,5 +1,5 @@
 use super::*;
-use vecgraft_model::{HistoryPoint, Leadership};
+use vecgraft_model::Leadership;
 
 /// A nonce, a parent position, and whether the leadership was forced.
 type LeadershipModel = (u64, u64, bool);
@@ -301,6 +301,25 @@ fn leave_an_old_disk_for_good_once_a_replica_reports_the_lost_writes() {
     let follower = create_report("c", NodeRole::ReadReplica, &[FIRST, (2, 40, false)], 90);
     record_reports(&mut view, &[primary, follower]);
     assert_eq!(format_routes(&view), ":");
+}
+
+#[test]
+fn keep_a_restored_primary_beside_a_replica_of_its_rejected_old_disk() {
+    let (own, old_disk) = ([FIRST, (2, 40, false)], [FIRST, (3, 40, false)]);
+    let mut view = create_view();
+    record_reports(
+        &mut view,
+        &[create_report("a", NodeRole::Primary, &own, 90)],
+    );
+    record_reports(
+        &mut view,
+        &[create_report("a", NodeRole::Primary, &old_disk, 41)],
+    );
+    assert_eq!(format_routes(&view), ":");
+    let replica = create_report("b", NodeRole::ReadReplica, &old_disk, 41);
+    let restored = create_report("a", NodeRole::Primary, &[FIRST, own[1], (4, 90, false)], 91);
+    record_reports(&mut view, &[restored, replica]);
+    assert_eq!(format_routes(&view), "a:a");
 }
 
 #[test]
