@@ -9,6 +9,8 @@ Found by an independent tester (a model) of writes.
 **Fix.** Compaction waits only while a vector file cannot be written; each step already fits the free memory and disk. A node beyond its limit whose live data are within it again may keep its size,
 plus 16 MiB, so writes can fill the free slots and no others.
 
+The new test then failed in one of seven runs: the last checkpoint kept 20 MiB of an emptied table's file, too little to start another. Below the reserve, a checkpoint now starts for 4 MiB.
+
 **Cost.** A node that is short of disk uses some of its reserve for the moves, until the next checkpoint.
 
 **Test.** `test_accept_writes_after_scattered_deletes_on_followers_over_their_limit` in `tests/storage/test_memory_limit.py`, and

@@ -16,6 +16,7 @@ larger than the cgroup never returns. `BlockFile`, which writes them all, now re
 **Restarts.** Six replicas in 1 GiB got about 500 MB of text or vectors, by a sync or by following, in both storage modes. All survived that and a rewrite of all keys. Five also survived a restart,
 and recovered after `FLUSHALL`. The sixth had filled its memory with the log of 4 MiB documents, and was killed in its redo, in both of two runs.
 The stream had filled the memory that the redo had yet to take. Such a redo now stops before it is killed, and the node syncs once the data fit (`test_restart_a_replica_whose_log_has_filled_a_tmpfs`).
+The test still killed the replica in one of seven runs, after its verification. So the check now precedes every batch, and the log's unsynced entries on a tmpfs take 1/8 of the spare memory, where they could take 256 MiB.
 A voter that reaches no primary still goes on, because the estimate is high and it may have the only copy.
 
 **Cost.** Such a node reads `memory.stat` or `/proc/meminfo` for each measurement of its free space, and each write that grows a file. Other nodes do not.

@@ -171,6 +171,11 @@ fn open_log(
     checkpoints: Option<&Checkpoints>,
 ) -> Result<Arc<Log>, NodeError> {
     let mut options = LogOptions::default();
+    if vecgraft_disk::is_on_tmpfs(directory) {
+        // The unsynced entries must fit the memory that the files leave.
+        let max_bytes = vecgraft_store::get_spare_memory_bytes() as usize / 8;
+        options.max_unsynced_bytes = options.max_unsynced_bytes.min(max_bytes);
+    }
     if let Some(retention_bytes) = config.log_retention_bytes {
         options.min_retained_bytes = retention_bytes;
         options.segment_bytes =

@@ -52,6 +52,14 @@ pub fn set_tmpfs_limit(measure_free_bytes: fn() -> u64) {
     TMPFS_LIMIT.get_or_init(|| measure_free_bytes);
 }
 
+/// Returns whether `directory` is on a tmpfs, or will be once it is created.
+pub fn is_on_tmpfs(directory: &Path) -> bool {
+    let usage = directory
+        .ancestors()
+        .find_map(|path| rustix::fs::statfs(path).ok());
+    usage.as_ref().and_then(get_tmpfs_limit).is_some()
+}
+
 /// Returns the function of [`set_tmpfs_limit`] if `usage` describes a tmpfs.
 pub(crate) fn get_tmpfs_limit(usage: &StatFs) -> Option<fn() -> u64> {
     (TMPFS_LIMIT.get().copied()).filter(|_| usage.f_type == TMPFS_MAGIC)

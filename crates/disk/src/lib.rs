@@ -16,8 +16,8 @@ pub use aligned_buffer::AlignedBuffer;
 pub use block_file::{BLOCK_BYTES, BlockFile};
 pub use descriptor_budget::BudgetedFile;
 pub use directory::{
-    get_free_bytes, is_id_name, is_read_failure, list_file_names, remove_file_gradually,
-    restrict_new_files_to_owner, set_tmpfs_limit, sync_directory,
+    get_free_bytes, is_id_name, is_on_tmpfs, is_read_failure, list_file_names,
+    remove_file_gradually, restrict_new_files_to_owner, set_tmpfs_limit, sync_directory,
 };
 pub use kernel_queue::MAX_RANGE_COUNT;
 pub use page_cache::CachedPages;

@@ -244,7 +244,7 @@ impl Checkpoints {
 || cost.is_justified(estimate_redo_bytes(log_bytes, write_count), is_space_low)
             || (is_space_low && cost.has_shrunk(stored_bytes))
             // No write would make the log long enough to justify a checkpoint.
-            || (log_bytes >= SMALL_SEGMENT_BYTES && !log.has_space())
+            || (log_bytes.max(cost.count_freed_bytes(stored_bytes)) >= SMALL_SEGMENT_BYTES && !log.has_space())
     }
 
     /// Makes [`Log::has_space`] leave enough space for the next checkpoint of `store`.

@@ -73,9 +73,11 @@ impl CheckpointCost {
     /// Returns whether deletes have made the checkpoint much smaller than the previous one, which
     /// takes `previous_bytes` on disk.
     pub fn has_shrunk(self, previous_bytes: u64) -> bool {
-        let freed_bytes =
-            previous_bytes.saturating_sub(self.total_bytes.saturating_sub(self.released_bytes));
-        freed_bytes > MIN_LOG_BYTES.min(previous_bytes / 2)
+        self.count_freed_bytes(previous_bytes) > MIN_LOG_BYTES.min(previous_bytes / 2)
+    }
+
+    pub fn count_freed_bytes(self, previous_bytes: u64) -> u64 {
+        previous_bytes.saturating_sub(self.total_bytes.saturating_sub(self.released_bytes))
     }
 
     /// Returns the bytes that the checkpoint adds before it can remove the previous one.

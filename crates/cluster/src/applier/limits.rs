@@ -12,6 +12,7 @@ use crate::local_state::Event;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use vecgraft_consensus::Role;
+use vecgraft_lifecycle::State;
 use vecgraft_log::LogEntry;
 use vecgraft_model::{NodeAddress, NodeRole, NodeStatus, ServingState};
 use vecgraft_store::{
@@ -104,9 +105,9 @@ fn compute_peer_limits(nodes: &[NodeStatus], voters: &[NodeAddress]) -> NodeLimi
     }
 }
 
-/// Returns the growth by `entries` if the process cannot hold it.
-fn find_excess_growth(store: &Store, entries: &[LogEntry]) -> Option<u64> {
-    let free_bytes = measure_free_memory().saturating_sub(get_spare_memory_bytes() / 2);
+/// Returns the growth by `entries` if the process cannot hold it and `margin_bytes`.
+fn find_excess_growth(store: &Store, entries: &[LogEntry], margin_bytes: u64) -> Option<u64> {
+    let free_bytes = measure_free_memory().saturating_sub(margin_bytes);
     store.find_excess_growth(entries.iter().map(|entry| &entry.record[..]), free_bytes)
 }
 
@@ -138,7 +139,8 @@ impl Applier {
         if entries.is_empty() || self.context.is_leader() {
             return Ok(());
         }
-        let used_bytes = find_excess_growth(store, entries)
+        self.check_tmpfs_growth(store, entries)?;
+        let used_bytes = find_excess_growth(store, entries, get_spare_memory_bytes() / 2)
             .map(|growth_bytes| store.get_memory_bytes() + growth_bytes)
             .filter(|&used_bytes| used_bytes > self.get_max_memory_bytes());
         used_bytes.map_or(Ok(()), |bytes| {
@@ -147,28 +149,43 @@ impl Applier {
     }
 
     /// Fails if redoing `entries` would get the process killed, whatever the node's role. The store
-    /// then has more than any node admits under the present limit, or shares the memory with its log.
+    /// then has more than any node admits under the present limit.
     pub(super) fn check_redo_memory(&self, store: &Store, entries: &[LogEntry]) -> Outcome<()> {
-        let (context, used_bytes) = (&self.context, store.get_used_bytes());
-        let can_sync = context.get_role() == Role::ReadReplica
-            || (!context.is_leader() && context.topology.get_primary().is_some());
-        let sizes = match get_tmpfs_bytes() {
-            _ if used_bytes
-                > self
-                    .get_max_memory_bytes()
-                    .saturating_add(MAX_OVERSHOOT_BYTES) =>
-            {
-                self.describe_sizes(used_bytes)
-            }
-            file_bytes @ 1.. if can_sync => {
-                format!(
-                    "the data use {used_bytes} bytes of memory, and files on a tmpfs {file_bytes}"
-                )
-            }
-            _ => return Ok(()),
+        let used_bytes = store.get_used_bytes();
+        let is_excessive = used_bytes
+            > self
+                .get_max_memory_bytes()
+                .saturating_add(MAX_OVERSHOOT_BYTES);
+        match is_excessive
+            && find_excess_growth(store, entries, get_spare_memory_bytes() / 2).is_some()
+        {
+            true => Err(report_memory_excess(
+                store,
+                &self.describe_sizes(used_bytes),
+            )),
+            false => Ok(()),
+        }
+    }
+
+    /// Fails if files on a tmpfs have taken the memory that `entries` need, and the node can sync again.
+    fn check_tmpfs_growth(&self, store: &Store, entries: &[LogEntry]) -> Outcome<()> {
+        let (context, file_bytes) = (&self.context, get_tmpfs_bytes());
+        let can_sync = || {
+            context.get_role() == Role::ReadReplica
+                || (self.state != State::Serving && context.topology.get_primary().is_some())
         };
-        find_excess_growth(store, entries)
-            .map_or(Ok(()), |_| Err(report_memory_excess(store, &sizes)))
+        // Files leave half of the spare memory, which the entries that fitted last may use in part.
+        let margin_bytes = get_spare_memory_bytes() / 8 * 3;
+        if file_bytes == 0
+            || !can_sync()
+            || find_excess_growth(store, entries, margin_bytes).is_none()
+        {
+            return Ok(());
+        }
+        let used_bytes = store.get_memory_bytes();
+        let sizes =
+            format!("the data use {used_bytes} bytes of memory, and files on a tmpfs {file_bytes}");
+        Err(report_memory_excess(store, &sizes))
     }
 
     fn describe_sizes(&self, used_bytes: u64) -> String {
