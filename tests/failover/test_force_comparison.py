@@ -188,3 +188,12 @@ def test_name_the_node_with_more_writes_before_one_that_refuses(
 
     with pytest.raises(redis.ResponseError, match=f"writes that are on {current.address};"):
         force_failover(lagging.start().wait_until_loaded())
+
+
+def test_force_one_of_two_voters_beside_the_paused_other(cluster: Cluster) -> None:
+    primary, follower = cluster.start_voters([4, 3])
+    primary.execute("HSET", "key", "field", 1)
+    primary.pause()
+
+    assert "every acknowledged write" in force_failover(follower)
+    assert follower.execute("EXISTS", "key") == 1

@@ -31,6 +31,13 @@ pub async fn survey_before_force(
         let own = inspect_node(context).await?;
         let mut survey = Survey::default();
         survey.inspect_nodes(context, &own, true).await;
+        // The other of two voters has acknowledged no write without this running session.
+        if own.state.voters.len() == 2
+            && own.state.voter_sets.len() == 1
+            && own.state.counts_as_voter(&own.state)
+        {
+            survey.silent_addresses = &survey.silent_addresses - &own.state.voters;
+        }
         let states: Vec<_> = (survey.nodes.iter().chain([&own]).map(|node| &node.state)).collect();
         check_primary_absence(&states)?;
         let may_wait = Instant::now() < deadline;
