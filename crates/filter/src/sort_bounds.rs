@@ -24,6 +24,8 @@ const MIN_VALUE_COUNT: u8 = 32;
 const MAX_SHARED_VALUE_COUNT: u8 = 64;
 /// The values that such a block is assumed to have.
 const SEPARATED_VALUE_COUNT: u8 = 16;
+/// Sorts add at most one in this many bounds, because no limit refuses the memory of a read's changes.
+const BOUNDS_PER_RAISED_BOUND: usize = 16;
 
 pub fn get_block_rows(block_index: u32) -> Range<u32> {
     block_index * BLOCK_ROW_COUNT..(block_index + 1).saturating_mul(BLOCK_ROW_COUNT)
@@ -101,6 +103,8 @@ pub(crate) struct BlockBounds {
     bounds: Vec<SortPrefix>,
     /// Parallel to `bounds`.
     usages: Vec<BoundUsage>,
+    /// Those of `bounds` that sorts have added.
+    raised_count: usize,
 }
 
 impl BlockBounds {
@@ -151,7 +155,11 @@ impl BlockBounds {
 
     /// No row of the block may sort before `least_prefix`.
     fn raise_bound(&mut self, block_index: u32, least_prefix: SortPrefix) {
-        if let Some(index) = self.find_index(block_index) {
+        let can_separate = BOUNDS_PER_RAISED_BOUND * self.raised_count < self.bounds.len();
+        if let Some(index) = self.find_index(block_index)
+            && (can_separate || self.usages[index].block_count == 1)
+        {
+            self.raised_count += usize::from(self.usages[index].block_count > 1);
             let index = self.separate_block(block_index, index);
             self.bounds[index] = self.bounds[index].max(least_prefix);
             self.usages[index].is_loose = false;
@@ -317,5 +325,24 @@ impl FilterIndex {
         bounds.raise_bound(block_index, least_prefix);
         let added_bytes = bounds.get_memory_bytes() as isize - old_bytes as isize;
         self.totals.memory_bytes.fetch_add(added_bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn add_little_memory_when_sorts_raise_shared_bounds() {
+        let get_prefix = |index: u32| SortPrefix::from_value(Some(&index.to_be_bytes()), false);
+        let mut bounds = BlockBounds::default();
+        for index in 0..SEGMENT_BLOCK_COUNT {
+            bounds.edit_row(index * BLOCK_ROW_COUNT, get_prefix(index), true);
+        }
+        let old_bytes = bounds.get_memory_bytes();
+        (0..SEGMENT_BLOCK_COUNT).for_each(|index| bounds.raise_bound(index, get_prefix(index)));
+        assert!(bounds.get_memory_bytes() <= old_bytes * 9 / 8);
+        assert!((0..SEGMENT_BLOCK_COUNT).all(|index| bounds.get_bound(index) <= get_prefix(index)));
+        assert!(bounds.get_bound(1) == get_prefix(1));
     }
 }
