@@ -40,7 +40,8 @@ Each cell has the 5th and the 95th percentile. *Relative distance* is that of th
 ## Decision
 
 `graph/src/search/trust.rs` has the rule, and `search_until_trusted` is its one point of escalation, for traversals and cell searches. Near hits cost 16 further codes, others about 500.
-One isolated hit repeats the search with four times the width and budget and 1.6 times the margin. Three such hits, or a foreign query, scan.
+One isolated hit repeats the search with four times the width and budget and 1.6 times the margin. Three such hits, or a foreign query, scan. So does a search that has already
+measured an eighth of its candidates: among 100,000 uniform vectors the wide one read up to 3.5 times as many codes as a scan. The table is from before that last rule.
 
 Recall and mean thousands of codes at `k` = 10:
 

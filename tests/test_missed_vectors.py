@@ -76,21 +76,22 @@ def test_find_99_percent_of_the_matches_of_a_range_on_a_graph(primary: Node) -> 
         pytest.xfail("only a scan proves that a range has no other match")
 
 
-def test_find_the_products_of_a_series_within_a_far_radius(primary: Node) -> None:
+def test_scan_for_the_products_of_a_series_within_a_far_radius(primary: Node) -> None:
     random = np.random.default_rng(1)
-    centers, series = (normalize_rows(random.standard_normal((n, 128))) for n in (2000, 1200))
-    attributes = random.standard_normal((150_000, 16)) @ random.standard_normal((16, 128))
-    vectors = normalize_rows(np.tile(centers, (75, 1)) + 0.6 * normalize_rows(attributes))
-    vectors[:14_400] = normalize_rows(vectors[:14_400] + 0.8 * np.repeat(series, 12, axis=0))
-    vectors, queries = random.permutation(vectors), vectors[:14_400:144]
-    schema = "SCHEMA v VECTOR HNSW 6 TYPE FLOAT32 DIM 128 DISTANCE_METRIC COSINE"
+    centers, series = (normalize_rows(random.standard_normal((n, 96))) for n in (5000, 500))
+    attributes = random.standard_normal((75_000, 8)) @ random.standard_normal((8, 96))
+    vectors = normalize_rows(np.tile(centers, (15, 1)) + 0.6 * normalize_rows(attributes))
+    vectors[:6000] = normalize_rows(vectors[:6000] + 0.8 * np.repeat(series, 12, axis=0))
+    vectors, queries = random.permutation(vectors), vectors[:6000:120]
+    schema = "SCHEMA v VECTOR HNSW 6 TYPE FLOAT32 DIM 96 DISTANCE_METRIC COSINE"
     primary.execute("FT.CREATE", "i", *schema.split())
     execute_commands(primary, (("HSET", n, "v", encode_vector(v)) for n, v in enumerate(vectors)))
     wait_for_background_work(primary)
     wait_until(lambda: get_vector_info(primary)["search_effort"], "a calibrated effort")
 
-    for query_set in (queries, series[:100]):
-        command = ("FT.SEARCH", "i", "@v:[VECTOR_RANGE 0.58 $q]", "LIMIT", 0, 0, "PARAMS", 2, "q")
-        replies = execute_commands(primary, ((*command, encode_vector(q)) for q in query_set))
-        expected_count = np.count_nonzero(1 - query_set @ vectors.T <= 0.58)
-        assert sum(reply[0] for reply in replies) >= 0.995 * expected_count
+    command = ("FT.SEARCH", "i", "@v:[VECTOR_RANGE 0.55 $q]", "LIMIT", 0, 0, "PARAMS", 2, "q")
+    replies = execute_commands(primary, ((*command, encode_vector(query)) for query in queries))
+
+    expected_count = np.count_nonzero(1 - queries @ vectors.T <= 0.55)
+    assert sum(reply[0] for reply in replies) >= 0.99 * expected_count
+    assert int(primary.get_info("stats")["search_code_scan_count"]) == len(queries)

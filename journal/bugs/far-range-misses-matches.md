@@ -19,4 +19,4 @@ Such a range reads the code of every document that its filter can accept.
 
 ## Test
 
-`test_find_the_products_of_a_series_within_a_far_radius` in `tests/test_missed_vectors.py`.
+`test_scan_for_the_products_of_a_series_within_a_far_radius` in `tests/test_missed_vectors.py`.

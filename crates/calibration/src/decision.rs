@@ -76,9 +76,16 @@ impl TableEvidence<'_> {
                 let fine_miss_rate = fine_recalls.map_or(0.0, |recalls| {
                     recalls.get_miss_rate(is_filtered, count_index)
                 });
+                let mut old_effort = current.map(|current| current.get_effort(kind).clone());
+                // A start that rests on no query follows the table, which was small at first.
+                if let Some(old) =
+                    (old_effort.as_mut()).filter(|old| is_filtered && old.query_count == 0)
+                {
+                    old.levels = EffortLevels::default();
+                }
                 let effort =
                     (self.collect_evidence(kind, frequent_queries, shared, fine_miss_rate))
-                        .select_effort(current.map(|current| current.get_effort(kind)))?;
+                        .select_effort(old_effort.as_ref())?;
                 efforts[usize::from(is_filtered)][count_index] = effort;
             }
         }

@@ -280,9 +280,12 @@ fn start_filtered_searches_at_the_widest_level_if_unfiltered_ones_scan() {
             ],
             precedes_mass_delete: false,
         };
-        evidence.select_calibration(None, None).unwrap().efforts[1][0]
-            .levels
-            .beam
+        // It stems from the time when the table was small.
+        let levels = EffortLevels::from_level(MIN_LEVEL);
+        let mut current = Calibration::from_levels(TableId(0), levels, 0.5, 0);
+        current.efforts[1][0].levels = EffortLevels::from_level(EXACT_LEVEL - 1);
+        let calibration = evidence.select_calibration(Some(&current), None);
+        calibration.unwrap().efforts[1][0].levels.beam
     };
     assert_eq!(select_beam_level(false, 0), MIN_LEVEL + START_LEVEL_MARGIN);
     assert_eq!(select_beam_level(true, 0), EXACT_LEVEL - 1);

@@ -54,7 +54,15 @@ impl Graph {
                 || vectors.has_failed()
         };
         let has_links = !self.config.is_flat() && query.result_count > 0;
-        if has_links && self.search_until_trusted(query, vectors, scratch, traverse_links) {
+        if has_links
+            && self.search_until_trusted(
+                query,
+                live_count as usize,
+                vectors,
+                scratch,
+                traverse_links,
+            )
+        {
             return &scratch.ranking.neighbors;
         }
         let task = &self.create_task(&view, bands.as_deref(), query.scale_to_index(live_count));

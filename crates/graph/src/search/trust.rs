@@ -48,6 +48,8 @@ const MAX_LINK_MULTIPLE: f32 = 2.6;
 /// The factors of a widened search: on its beam width and budgets, and on its distance margin.
 const WIDE_EFFORT_FACTOR: u32 = 4;
 const WIDE_DISTANCE_MARGIN_FACTOR: f32 = 1.6;
+/// It takes about as long as a scan of this many times the nodes that the first search has measured.
+const WIDE_COST_FACTOR: usize = 8;
 
 /// What the hits of a search need.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
@@ -229,15 +231,16 @@ impl SearchQuery<'_> {
 
 impl Graph {
     /// Calls `search`, which fills the ranking and returns whether it has, and again with wider limits if
-    /// its hits need that. Returns `false` if the caller must scan.
+    /// its hits need that. Returns `false` if the caller must scan its `candidate_count` nodes.
     pub(super) fn search_until_trusted(
         &self,
         query: SearchQuery<'_>,
+        candidate_count: usize,
         vectors: &dyn VectorSource,
         scratch: &mut SearchScratch,
         mut search: impl FnMut(SearchQuery<'_>, &mut SearchScratch) -> bool,
     ) -> bool {
-        for query in [query, query.widen_limits()] {
+        for (query, is_wide) in [(query, false), (query.widen_limits(), true)] {
             let earlier_method = take(&mut scratch.work.method);
             let is_answered = search(query, scratch);
             let has_scanned = scratch.work.method >= Some(SearchMethod::CodeScan);
@@ -250,9 +253,18 @@ impl Graph {
                 true => self.judge_hits(query, &hits, None, vectors, scratch),
             };
             scratch.ranking.neighbors = hits;
+            // Unlike the codes that a cell search reads, these counts are equal on all nodes.
+            let measured_count = scratch.traversal.distance_count
+                + match scratch.work.method {
+                    Some(SearchMethod::CellSearch) => scratch.cell_scan.get_match_count(),
+                    _ => 0,
+                };
             scratch.work.method = scratch.work.method.max(earlier_method);
             if escalation != Escalation::WideSearch {
                 return escalation == Escalation::None;
+            }
+            if !is_wide && measured_count * WIDE_COST_FACTOR >= candidate_count {
+                return false;
             }
         }
         true

@@ -70,7 +70,7 @@ fn create_primary(index: WriteCommand, commands: &[ReadCommand]) -> (Primary, Ve
 
 #[test]
 fn use_fine_codes_only_if_they_allow_the_target_recall() {
-    for (target_recall, expected) in [(0.9, true), (0.999, false)] {
+    for (target_recall, expected) in [(0.9, true), (0.9999, false)] {
         let (primary, _) = create_primary(
             create_compressed_index(Compression::Sq4, target_recall),
             &[],

@@ -91,6 +91,10 @@ impl CellScan {
         self.buckets.clear();
     }
 
+    pub fn get_match_count(&self) -> usize {
+        self.match_count
+    }
+
     pub(super) fn is_complete(&self) -> bool {
         self.read_cell_count == self.order.cells.len()
     }

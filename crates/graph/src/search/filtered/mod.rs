@@ -55,8 +55,14 @@ impl Graph {
             }) || plan.uses_cells
                 && (self.search_cells(query, source, size, vectors, scratch)).is_some()
         };
-        (self.search_until_trusted(query, vectors, scratch, try_methods))
-            .then_some(&scratch.ranking.neighbors)
+        (self.search_until_trusted(
+            query,
+            size.match_count as usize,
+            vectors,
+            scratch,
+            try_methods,
+        ))
+        .then_some(&scratch.ranking.neighbors)
     }
 
     /// Like `search`, among the nodes that `filter` accepts. Returns `None` if the traversal exceeds `limits`.
