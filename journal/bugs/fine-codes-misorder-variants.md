@@ -13,6 +13,8 @@ Calibration allowed fine codes by one mean over all distinct queries, or over th
 Each `KNN` [estimates its own misorderings](../fine-codes.md#a-check-in-each-search), and is repeated with the vectors if they are too many. Calibration counts only the misses that a search
 does not notice, so one tenant's variants no longer turn fine codes off for all. The four cases now have 0.999 or 1.
 
+The tester of this fix found that distances which are clamped to 0 counted as equal codes, which left copies of a product at 0.62. They now count as unordered.
+
 ## Cost
 
 A search ranks 15 candidates in place of 10. A repeated one costs twice as much, and on a `remote` replica it needs a holder.

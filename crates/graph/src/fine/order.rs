@@ -44,9 +44,9 @@ pub fn is_order_reliable(
 /// Returns the expected number of the first `rank` candidates that belong behind the others.
 fn estimate_miss_count(candidates: &[FineDistance], rank: usize) -> f32 {
     let boundary = (candidates[rank - 1].distance).midpoint(candidates[rank].distance);
-    // Candidates at the boundary have equal codes, so either is a correct hit.
+    // Candidates at the boundary have equal codes, so either is a correct hit. At 0 they may only be clamped.
     let probabilities = (candidates.iter())
-        .filter(|fine| fine.distance != boundary)
+        .filter(|fine| fine.distance != boundary || boundary == 0.0)
         .map(|fine| approximate_normal_tail((fine.distance - boundary).abs() / fine.deviation));
     probabilities.sum::<f32>() / 2.0
 }
@@ -65,7 +65,7 @@ mod tests {
             };
             is_order_reliable(&Vec::from_iter((0..20).map(create_candidate)), 10, 0.97)
         };
-        assert!(check_gaps(0, 3.0) && check_gaps(0, 0.0) && check_gaps(10, 0.1));
-        assert!(!check_gaps(0, 0.7) && !check_gaps(9, 0.1));
+        assert!(check_gaps(0, 3.0) && check_gaps(1, 0.0) && check_gaps(10, 0.1));
+        assert!(!check_gaps(0, 0.0) && !check_gaps(0, 0.7) && !check_gaps(9, 0.1));
     }
 }

@@ -31,6 +31,9 @@ const MIN_FAR_DISTANCE: f32 = 0.42;
 /// The *isolation* of a hit is the fraction of the way back to the background that its link with this
 /// index leads, in the order of their distances from the query.
 const JUDGED_LINK_INDEX: usize = 3;
+/// A hit within this relative distance is a copy of the query, as in a search for a stored vector, and is
+/// not isolated.
+const MAX_COPY_DISTANCE: f32 = 0.1;
 /// One hit with the first isolation widens the search, or two if it is for `MIN_LARGE_RESULT_COUNT` results.
 /// `ISOLATED_HIT_COUNT` hits with the second need a scan.
 const MIN_ISOLATIONS: [f32; 2] = [0.47, 0.52];
@@ -139,7 +142,8 @@ fn observe_hits(
     for ((hit, link_count), isolation) in hits.iter().zip(link_counts).zip(&mut isolations) {
         let own_distances;
         (own_distances, distances) = distances.split_at_mut(link_count);
-        if link_count > JUDGED_LINK_INDEX && hit.distance < median {
+        let is_copy = hit.distance - least_distance < MAX_COPY_DISTANCE * (median - least_distance);
+        if link_count > JUDGED_LINK_INDEX && hit.distance < median && !is_copy {
             let (_, link_distance, _) =
                 own_distances.select_nth_unstable_by(JUDGED_LINK_INDEX, f32::total_cmp);
             *isolation = ((*link_distance - hit.distance) / (median - hit.distance)).max(0.0);
