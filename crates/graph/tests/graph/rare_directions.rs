@@ -145,7 +145,9 @@ fn check_catalog(metric: Metric, query_norm: f32) {
         let [(unchecked_recall, _), (recall, scan_fraction)] = [false, true]
             .map(|checks_hits| measure_searches(&table, &queries, excludes_category, checks_hits));
         let is_expected = match name {
-            "products" => scan_fraction <= 0.2,
+            // In an index this small, a scan is cheaper than a wider cell search.
+            "products" if excludes_category => scan_fraction <= 0.6,
+            "products" => scan_fraction <= 0.05,
             "brands" => unchecked_recall < 0.8,
             // In an index this small, a cell search reads enough to find most of them.
             _ => scan_fraction >= 0.9,
