@@ -83,15 +83,6 @@ def test_keep_a_backlog_beyond_the_log_retention_when_a_voter_fails(
     assert replica.get_info()["last_sync_mode"] == "resume"
 
 
-def test_purge_the_log_before_the_first_checkpoint(cluster: Cluster, primary: Node) -> None:
-    Catalog(primary, 30_000, 128)
-    replica = cluster.start_replica(primary, failpoints="second-stage", log_retention="1mb")
-    assert replica.wait_until_serving().get_local_vector_percent() < 99
-    append_log_bytes(primary, 32 * MIB)
-    replica.wait_until_serving(primary.get_position())
-    wait_until(lambda: get_log_bytes(replica) < 16 * MIB, "a purged log", 30)
-
-
 def test_refuse_searches_until_a_slow_sync_is_consistent(cluster: Cluster) -> None:
     primary, proxy = cluster.start_proxied_primary()
     catalog = Catalog(primary, 50_000, 256)

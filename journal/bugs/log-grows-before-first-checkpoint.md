@@ -6,6 +6,9 @@ Found by an independent tester (a model) of the core and the sync, by reading.
 
 **Cause.** The purge followed the latest checkpoint, and there was none. Yet no restart can use that log: without a checkpoint the node syncs again.
 
-**Fix.** Until its first checkpoint a synced node purges up to its cursor, also before its store is verified.
+**Fix.** Until its first checkpoint a synced node purges up to its cursor once its disk is low, also before its store is verified. A first attempt always purged.
+An independent tester (a model) showed that `abandoned/` then lacked acknowledged writes after a force, because that log is all that such a node can keep.
 
-**Test.** `test_purge_the_log_before_the_first_checkpoint` in `tests/test_sync_faults.py`.
+**Cost.** On a low disk such a node still keeps only the end of its abandoned writes, where it would otherwise have stopped following.
+
+**Test.** `test_purge_the_log_before_the_first_checkpoint_only_on_a_low_disk`.

@@ -15,6 +15,7 @@ from stored_keys import StoredKeys
 from vector_load import DIMENSION, create_index, delete_keys, write_vectors
 
 from harness import Cluster, Node, require_program, skip_test, wait_for_convergence, wait_until
+from harness.catalog import Catalog, count_syncs
 
 WRITE_BUFFER_BYTES = 64 << 20
 BATCH_BYTES = 8 << 20
@@ -436,3 +437,28 @@ def test_catch_up_on_more_log_than_the_disk_can_hold_beside_a_checkpoint(
     node.start().wait_until_serving(primary.get_position()).execute("SAVE")
     assert node.read_log().count("fetching a snapshot") == (not is_voter)
     wait_for_convergence([node, *others])
+
+
+def test_purge_the_log_before_the_first_checkpoint_only_on_a_low_disk(
+    small_disk: Path, cluster: Cluster, primary: Node
+) -> None:
+    """Until then it is the replica's only copy of writes that a force may abandon."""
+    Catalog(primary, 30_000, 128)
+    flags = {"data_dir": small_disk / "data", "failpoints": "second-stage", "log_retention": "1mb"}
+    replica = cluster.start_replica(primary, **flags)
+    assert replica.wait_until_serving().get_local_vector_percent() < 99
+
+    def append_log_bytes(byte_count: int) -> None:
+        for _ in range(byte_count >> 18):
+            primary.execute("HSET", "large", "text", os.urandom(1 << 18))
+        replica.wait_until_serving(primary.get_position())
+
+    def get_log_bytes() -> int:
+        return int(replica.get_info("persistence")["log_bytes"])
+
+    append_log_bytes(32 << 20)
+    assert get_log_bytes() >= 32 << 20
+    fill_disk(small_disk, 56 << 20)
+    append_log_bytes(1 << 20)
+    wait_until(lambda: get_log_bytes() < 16 << 20, "a purged log", 30)
+    assert count_syncs(replica) == 1

@@ -126,15 +126,17 @@ pub(crate) async fn finish_first_checkpoint(context: &Context) {
 }
 
 /// Purges nothing before a restored store is verified, because until then the log may be needed to
-/// replace a damaged checkpoint. After a sync, no restart can use the log until the first checkpoint.
+/// replace a damaged checkpoint. After a sync and until the first checkpoint, only the log can keep
+/// writes that a force abandons, so it is purged only when the disk needs that.
 fn purge_unneeded_entries(context: &Context) {
     // The lock keeps the log from being reset between reading the cursor and purging.
     let checkpoints = context.checkpoints.lock();
     let lifecycle = context.local.get_lifecycle();
     let is_synced = lifecycle.store.is_some() && !lifecycle.is_recoverable;
     let latest = (checkpoints.as_ref()).and_then(|checkpoints| checkpoints.get_latest());
-    let cursor = (latest.map(|info| info.cursor))
-        .or((is_synced || checkpoints.is_none()).then_some(lifecycle.progress.cursor));
+    let may_purge_applied = checkpoints.is_none() || is_synced && context.log.is_space_low();
+    let cursor =
+        (latest.map(|info| info.cursor)).or(may_purge_applied.then_some(lifecycle.progress.cursor));
     if let Some(cursor) = cursor.filter(|_| is_synced || lifecycle.is_verified()) {
         context.log.purge_before(cursor.log_index);
     }

@@ -141,7 +141,7 @@ impl Search<'_> {
                 let byte_count = writer.response.get_byte_count();
                 if byte_count + byte_count / 16 > reserved_bytes && index + 1 < hits.len() {
                     let expected_bytes = (byte_count / (index + 1) * hits.len() / 8 * 9)
-                        .min(MAX_GROWTH_FACTOR * byte_count);
+                        .clamp(byte_count, MAX_GROWTH_FACTOR * byte_count);
                     reserved_bytes = match try_reserve_read_bytes(expected_bytes - byte_count) {
                         true => expected_bytes,
                         false => byte_count + byte_count / 4,
