@@ -24,6 +24,7 @@ product as it is.
 - [Complete removals, and former voters that are never forgotten](voter-removal.md)
 - [Readiness without a primary](readiness-without-a-primary.md)
 - [Rolling upgrades: a version range, a cluster version and numbered fields](rolling-upgrades.md)
+- [A new cluster starts at the latest cluster version](cluster-version-5.md)
 
 ## Syncing a replica
 
@@ -94,6 +95,9 @@ product as it is.
 - [Searches/s at 20M, beside the peers](search-against-peers.md)
 - [Groups count as one node, and norm bands have their own frontiers](coarse-traversal.md)
 - [One budget and one escalation for each search](budgeted-traversal.md)
+- [Costly searches run one after another, and begin again after a long wait](age-of-searches.md)
+- [Stems of the current Snowball, for new indexes only](current-stems.md)
+- [A search judges its own hits](far-hits.md)
 
 ## Storage
 
@@ -108,6 +112,8 @@ product as it is.
 - [Resident memory under mixed writes](resident-memory.md)
 - [Memory and disk limits, and giving space back](resource-limits.md)
 - [Backups to object storage: blocks, the log, and locks](backup-repository.md)
+- [Backups read what they trust](backups-read-what-they-trust.md)
+- [Filter indexes that grow with their content](filter-memory.md)
 
 ## Clients
 
@@ -124,6 +130,8 @@ product as it is.
 - [Roles, and credentials that change while a node runs](roles-and-credentials.md)
 - [The slow log, metrics and alerts](diagnosis.md)
 - [Every KNN search runs on its event loop, in slices](searches-on-event-loops.md)
+- [Reserving the keys of routed writes](key-reservations.md)
+- [The allocator counts the memory of reads](read-memory.md)
 
 ## Testing and measuring
 
@@ -143,6 +151,7 @@ product as it is.
 
 - [Runs of versions 0.1.0 and 0.2.0, and their missed targets](runs-of-earlier-versions.md)
 - [Baseline: 0.3.0 (dccea1b) on the marketplace workload](marketplace-baseline.md)
+- [Where the time goes: the main job at full size, on commit a2431159](full-size-0.4.0.md)
 
 ## Bugs
 

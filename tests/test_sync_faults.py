@@ -23,10 +23,6 @@ def append_log_bytes(primary: Node, byte_count: int) -> None:
         primary.execute("HSET", "large", "text", os.urandom(1 << 16))
 
 
-def get_log_bytes(node: Node) -> int:
-    return int(node.get_info("persistence")["log_bytes"])
-
-
 def test_keep_the_loaded_chunks_while_the_only_donor_is_down(cluster: Cluster) -> None:
     primary, proxy = cluster.start_proxied_primary()
     catalog = Catalog(primary, 30_000, 128)

@@ -201,7 +201,7 @@ released or checked; the commit after it restores 5ac28ac.
 - [An absent replica lets a dropped index's vectors move into memory](absent-replica-triggers-evacuation.md)
 - [A `remote` replica stores the vectors that it redoes](remote-redo-stores-vectors.md)
 - [Memory in the allocator's partly used pages](uncounted-memory.md) (open)
-- [A node with its files on a tmpfs was killed while it was filled](tmpfs-kills-node.md) (open for the restart of a full replica)
+- [A node with its files on a tmpfs was killed while it was filled](tmpfs-kills-node.md) (open for a voter without a primary)
 - [Stalled uploads refused other clients' large requests for good](stalled-upload-holds-budget.md)
 - [Deletes get `OOM` once another program has taken the disk reserve](deletes-refused-on-exhausted-disk.md) (open)
 - [A replica without vectors cannot search without a holder](no-reachable-holder.md) (open)
@@ -210,3 +210,101 @@ released or checked; the commit after it restores 5ac28ac.
 - [A failover ends ioredis 5 with `failoverDetector`](failover-detector-ends-client.md)
 - [A later format was taken for damage](later-format-taken-for-damage.md)
 - [An append followed a purged entry, and the state file was overwritten in place](purged-marker-and-state-file.md)
+
+## Found in 0.4.0, or in its fixes
+
+- [A field of `FT.ALTER` matched nothing after a reset script](added-field-empty-after-flush.md)
+- [An aggregation miscounted its total, ignored `%z`, and cut characters](aggregation-functions.md)
+- [Each `FT.ALTER` restarted all backfills](alters-starve-backfill.md)
+- [An applied transaction got `OOM`](applied-transaction-gets-oom.md)
+- [A backup continued a checkpoint whose graph a restore must rebuild](backup-continues-unusable-graph.md)
+- [Backups failed on ordinary faults of their storage](backup-fails-on-ordinary-faults.md)
+- [A running backup kept a dropped table or store in memory](backup-keeps-dropped-data.md)
+- [A waiting backup paired an old store with a new log](backup-mixes-two-histories.md)
+- [A backup under writes failed when disk space was low](backup-pins-whole-log.md)
+- [A backup reused a damaged block, and `prune` deleted the last intact one](backup-reuses-damaged-block.md)
+- [A backup's time was later than writes that it lacked](backup-time-ignores-later-lag.md)
+- [A bulk load starved all routed writes](bulk-load-starves-routed-writes.md)
+- [A node that caught up on a tight disk then failed every checkpoint](catch-up-takes-checkpoint-space.md)
+- [With one voter down, a clean restart of another stopped writes](clean-restart-does-not-resume.md)
+- [Two chosen keys made every checkpoint, backup and snapshot unloadable](colliding-keys-make-snapshots-unloadable.md)
+- [A fatal signal did not end process 1, and three faults of the deployment files](container-and-manifest-faults.md)
+- [`backup create` reported a cancelled backup as created](create-reports-earlier-backup.md)
+- [A cut JSON Lines export imported without a message, and a corrupt Parquet file aborted](cut-export-imports.md)
+- [Replicas without a holder failed routed reads beside a healthy primary](cut-off-replicas-fail-routed-reads.md)
+- [A first primary that was demoted, forced and demoted again refused to start](demoted-forced-primary-cannot-restart.md)
+- [A donor that caught up while it copied a chunk was taken for damaged](donor-that-catches-up-is-suspected.md)
+- [An empty node without a name joined either of two clusters in its flags](empty-node-joins-either-cluster.md)
+- ["Not in my category" missed the nearest matches](exclusion-filter-misses-nearest-matches.md)
+- [A failover made a replica with a backlog repeat its whole sync](failover-discards-sync-with-backlog.md)
+- [A planned failover made clients commit a transaction without its `WATCH`](failover-drops-watch.md)
+- [A range with a far radius missed its matches](far-range-misses-matches.md)
+- [`UPGRADE FINALIZE` passed although a voter had exited](finalize-after-voter-exit.md)
+- [Fine codes misordered the variants of a product](fine-codes-misorder-variants.md)
+- [Filtered searches kept the widest effort of a small table](first-filtered-searches-keep-widest-effort.md)
+- [A force that was undone had already applied uncommitted writes](force-applies-uncommitted-writes.md)
+- [A force took refusing and paused nodes for lost ones](force-overlooks-running-nodes.md)
+- [An import's abandoned connection overwrote later rows](import-abandoned-connection.md)
+- [An import changed numbers in lists, and large whole floats](import-changes-numbers.md)
+- [Keys that were imported from Redis expired wrongly, or were missing](import-from-redis-expiry.md)
+- [An import misread five kinds of column](import-misreads-columns.md)
+- [An import refused ordinary input, and wrote invalid first rows](import-refuses-ordinary-input.md)
+- [A resumed import skipped rows that the cluster no longer had](import-resumes-after-flush.md)
+- [One `HSET` or a pipeline of `FT.ALTER` got a node killed at every start](index-growth-kills-node.md)
+- [`INIT` accepted a partly copied or damaged backup](init-accepts-unusable-backup.md)
+- [`INIT` on voters of two releases made the older ones exit](init-on-two-releases.md)
+- [A field named `__key` replaced the id of a result](key-field-replaces-id.md)
+- [Keys with one hash made writes and restarts quadratic](keys-with-one-hash-stall-writes.md)
+- [Three lagging replicas made a current `remote` one fail its reads](lagging-holders-fail-reads.md)
+- [A new replica got no stream while the old ones lagged](lagging-replicas-block-new-replica.md)
+- [The second stage could overwrite a newer vector in disk mode](late-vector-overwrites-flushed-write.md)
+- [A synced node with a data directory purged no log before its first checkpoint](log-grows-before-first-checkpoint.md)
+- [40 MiB of Chinese text got all voters killed at every start](long-text-kills-voters.md)
+- [`WITHPOSITION MIN` accepted abandoned positions](min-accepts-abandoned-positions.md)
+- [Negative sums were one unit too low](negative-sums.md)
+- [Faults during `INIT`, or a clone, left voters without a group](no-group-after-interrupted-init.md)
+- [Voters on old disks formed a group beside a node with later writes](old-voters-ignore-later-nodes.md)
+- [Deleting 80% of the data did not end `OOM`](oom-persists-after-deletes.md)
+- [An outage of over 20 s discarded a first stage](outage-discards-first-stage.md)
+- [An overload made admitted and routed searches late](overload-delays-admitted-searches.md)
+- [An overload under writes made a replica stop answering](overload-under-writes-stalls-replica.md)
+- [A matrix in a partition directory replaced all stored vectors](partitioned-matrix-replaces-vectors.md)
+- [A space in the password file became part of the password](password-file-trailing-space.md)
+- [Stock clients resent a paused or a large pipeline](paused-and-large-pipelines-are-resent.md)
+- [Phrases blocked writes, and outlasted their `TIMEOUT`](phrases-block-writes.md)
+- [A Chinese or Japanese prefix ignored the order of its characters](prefix-ignores-character-order.md)
+- [`prune` deleted all backups of one of two copies of a cluster](prune-merges-copied-clusters.md)
+- [One failed `lstat` made `prune` delete the blocks of a backup](prune-trusts-partial-listing.md)
+- [redisvl's text queries were refused for a dash between spaces](punctuation-as-alternative.md)
+- [One `QUANTILE` of a list got a node killed](quantile-allocates-before-charging.md)
+- [Queries for a rare brand missed its products](rare-brand-queries-miss-their-products.md)
+- [Reads got their node killed, and their idle buffers made it refuse writes](reads-exceed-their-budget.md)
+- [A replica rebuilt its graph, and never served, beside a node that could send it](rebuild-never-ends-beside-donor.md)
+- [A refusal overtook the replies to earlier reads](refusal-overtakes-deferred-reads.md)
+- [A refused start on an unfinished restore let `INIT` reuse the original's name](refused-start-marks-restore.md)
+- [A `remote` replica whose synced graph was unusable fetched snapshots without end](remote-replica-has-no-rebuild.md)
+- [Removed fine codes stayed in memory, uncounted](removed-fine-codes-stay-in-memory.md)
+- [The digest of a restored backup of 20M vectors differed from its source's](restored-digest-differs.md)
+- [A repeated restore trusted the page cache after a failed fsync](resumed-restore-trusts-page-cache.md)
+- [A rollback to 0.4.0 can exceed the memory](rollback-exceeds-memory.md) (open)
+- [A rolling restart gave routed writes an unknown outcome](rolling-restart-times-out-routed-writes.md)
+- [A router took gigabytes with a limit of 128 MB](routed-replies-exceed-client-memory.md)
+- [A timed-out routed write overwrote its client's later one](routed-write-overwrites-later-one.md)
+- [A new router took the history of its first address](router-selects-first-history.md)
+- [A router wrote to a primary whose history it had left](router-writes-to-superseded-primary.md)
+- [Plain searches leaked the primary's memory](sampled-queries-kill-primary.md)
+- [A replica that replaced its links, or whose checkpoint did not fit, was killed at every start](second-graph-kills-replica.md)
+- [The second stage took the link from the stream](second-stage-starves-stream.md)
+- [The shard count changed the memory of indexes without vectors](shard-count-multiplies-memory.md)
+- [Eight silent replicas blocked a routed read for 30 s](silent-replicas-block-routed-read.md)
+- [Two simultaneous forces forked without a partition](simultaneous-forces.md)
+- [Sorts grew an index past the memory limit](sorts-grow-index-past-limit.md)
+- [A stalled write of a dropped store landed in the reloaded one](stalled-flusher-overwrites-reloaded-store.md)
+- [Turkish, Russian and Romanian words missed their inflections](stems-miss-inflections.md)
+- [A stop word with `FILTER` matched everything](stop-word-with-filter.md)
+- [A tag prefix lost the space beside its `*`](tag-affix-loses-space.md)
+- [An unreadable block spoiled all later backups](unreadable-block-is-reused.md)
+- [The upgrade from 0.3.0 got all voters killed at every start](upgrade-kills-voters.md)
+- [`verify --delete-damaged` deleted a block that a new backup had repaired](verify-deletes-repaired-block.md)
+- [A routed write hid that an earlier one was abandoned](write-hides-abandoned-write.md)
+- [`FT.TAGVALS`, `FIRST_VALUE` and `FT.CREATE` were refused below their limits](wrong-refusals-of-small-results.md)
