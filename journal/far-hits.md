@@ -61,7 +61,7 @@ Recall and mean thousands of codes at `k` = 10:
 - **The scan is linear.** It reads every code once, and twice if the codes cannot rank the query. Short codes in the order of the cells would make it about 11 times faster. A random vector is a foreign query too.
 - **If every product has a rare brand**, a product's query is no outlier. With a filter that excludes its category it has 0.88, up from 0.63. No observation separated it from an opposed filter on `text`.
 - Brand names on real embeddings miss one or two neighbors each, which no observation predicts well: the best caught 40% of those misses in 5% of the ordinary queries.
-- An independent tester (a model) found three further shapes. Under `IP` with unequal norms, no query counts as foreign. At `k` = 100, ten near hits hide what the others lack, at 0.88. A query between two
-  categories converges in one of them, at 0.82. It also found that a stored vector's own hit counted as isolated, so hits within a tenth of the background no longer do.
+- An independent tester (a model) found three further shapes. Under `IP` with unequal norms, no query counts as foreign. A query between two clusters converges in one of them: 0.82 for two categories, and 0.89 for a category and a
+  brand of 90, where 0.4.0 had turned to exact search. Judging hits of all ranks does not notice that; seeding the traversal from the nearest cells might. It also found that a stored vector's own hit counted as isolated, so hits within a tenth of the background no longer do.
 - A rebuilt replica of 100,000 uniform vectors with 20 zero vectors had 0.959 beside the primary's 0.985, before its own calibration. Presumably its hits link to the zero vectors, which are near every query, and so do not seem isolated.
 - Nothing above 1M was measured.

@@ -51,7 +51,11 @@ def test_find_both_categories_of_a_query_between_them(primary: Node) -> None:
     check_recall(primary, vectors, queries)
 
 
-@pytest.mark.xfail(reason="only ten hits are judged", strict=True, raises=LowRecallError)
+@pytest.mark.xfail(
+    reason="the traversal converges in the brand or in the category",
+    strict=True,
+    raises=LowRecallError,
+)
 def test_find_100_products_of_the_brand_of_a_product(primary: Node) -> None:
     catalog = Catalog()
     vectors, brands = catalog.sample_products(ROW_COUNT), 1.3 * catalog.sample_directions(100)
