@@ -442,23 +442,22 @@ def test_catch_up_on_more_log_than_the_disk_can_hold_beside_a_checkpoint(
 def test_purge_the_log_before_the_first_checkpoint_only_on_a_low_disk(
     small_disk: Path, cluster: Cluster, primary: Node
 ) -> None:
-    """Until then it is the replica's only copy of writes that a force may abandon."""
+    """Until then it is a replica's only copy of writes that a force may abandon."""
     Catalog(primary, 30_000, 128)
-    flags = {"data_dir": small_disk / "data", "failpoints": "second-stage", "log_retention": "1mb"}
+    flags = {"failpoints": "second-stage", "log_retention": "1mb"}
     replica = cluster.start_replica(primary, **flags)
-    assert replica.wait_until_serving().get_local_vector_percent() < 99
+    low_replica = cluster.start_replica(primary, data_dir=small_disk / "data", **flags)
+    for node in (replica, low_replica):
+        assert node.wait_until_serving().get_local_vector_percent() < 99
+    # A disk is low with under 256 MiB to spare.
+    fill_disk(small_disk, 250 << 20)
+    for _ in range(128):
+        primary.execute("HSET", "large", "text", os.urandom(1 << 18))
 
-    def append_log_bytes(byte_count: int) -> None:
-        for _ in range(byte_count >> 18):
-            primary.execute("HSET", "large", "text", os.urandom(1 << 18))
-        replica.wait_until_serving(primary.get_position())
+    def get_log_bytes(node: Node) -> int:
+        node.wait_until_serving(primary.get_position())
+        return int(node.get_info("persistence")["log_bytes"])
 
-    def get_log_bytes() -> int:
-        return int(replica.get_info("persistence")["log_bytes"])
-
-    append_log_bytes(32 << 20)
-    assert get_log_bytes() >= 32 << 20
-    fill_disk(small_disk, 56 << 20)
-    append_log_bytes(1 << 20)
-    wait_until(lambda: get_log_bytes() < 16 << 20, "a purged log", 30)
-    assert count_syncs(replica) == 1
+    wait_until(lambda: get_log_bytes(low_replica) < 16 << 20, "a purged log")
+    assert count_syncs(low_replica) == 1
+    assert get_log_bytes(replica) >= 16 << 20
