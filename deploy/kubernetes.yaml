@@ -83,7 +83,7 @@ spec:
             matchLabels: { app: vecgraft, role: voter }
       containers:
         - name: vecgraft
-          image: vecgraft:0.4.0
+          image: vecgraft:0.5.0
           args: [server]
           envFrom:
             - configMapRef: { name: vecgraft }
@@ -183,7 +183,7 @@ spec:
             matchLabels: { app: vecgraft, role: replica }
       containers:
         - name: vecgraft
-          image: vecgraft:0.4.0
+          image: vecgraft:0.5.0
           args: [server]
           envFrom:
             - configMapRef: { name: vecgraft }
@@ -287,7 +287,7 @@ spec:
             matchLabels: { app: vecgraft, role: router }
       containers:
         - name: vecgraft
-          image: vecgraft:0.4.0
+          image: vecgraft:0.5.0
           args: [router]
           envFrom:
             - configMapRef: { name: vecgraft }
@@ -351,7 +351,7 @@ spec:
           # Old backups are deleted only after the new one has been read back.
           initContainers:
             - name: create
-              image: vecgraft:0.4.0
+              image: vecgraft:0.5.0
               args: [backup, create]
               envFrom:
                 - configMapRef: { name: vecgraft }
@@ -366,7 +366,7 @@ spec:
                 - { name: secret, mountPath: /secret, readOnly: true }
                 - { name: tls, mountPath: /tls, readOnly: true }
             - name: verify
-              image: vecgraft:0.4.0
+              image: vecgraft:0.5.0
               args: [backup, verify, --delete-damaged]
               envFrom:
                 - configMapRef: { name: vecgraft-backup }
@@ -376,7 +376,7 @@ spec:
                 - { name: secret, mountPath: /secret, readOnly: true }
           containers:
             - name: prune
-              image: vecgraft:0.4.0
+              image: vecgraft:0.5.0
               args: [backup, prune, --keep, "14"]
               envFrom:
                 - configMapRef: { name: vecgraft-backup }

@@ -308,3 +308,5 @@ released or checked; the commit after it restores 5ac28ac.
 - [`verify --delete-damaged` deleted a block that a new backup had repaired](verify-deletes-repaired-block.md)
 - [A routed write hid that an earlier one was abandoned](write-hides-abandoned-write.md)
 - [`FT.TAGVALS`, `FIRST_VALUE` and `FT.CREATE` were refused below their limits](wrong-refusals-of-small-results.md)
+- [After a burst of writes, the second stage stops yielding to the stream](burst-suspends-stream-priority.md) (open)
+- [A search trusts the hits of one cluster, and misses another](searches-miss-a-second-cluster.md) (open)
