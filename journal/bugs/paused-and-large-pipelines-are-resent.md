@@ -13,7 +13,7 @@ A complete pipeline looks like a paused one, so two kinds of client are exempt. 
 **What failed.** An independent tester (a model: the router) broke the first version in three ways.
 
 - Any piece renewed the pause, so a client that read in batches stayed on a cut-off former primary, and read stale data without a limit.
-- For the same reason, a client that wrote a batch each second got errors for 4 s after a planned failover. Now only an applied write renews it.
+- For the same reason, a client that wrote a batch each second got errors for 4 s after a planned failover. Now only an applied write allows another pause. A second tester (a model) showed that its 5 s must count from the last piece, and not from that write.
 - Every pipeline that stayed behind for 1 s was read that far. A streaming load then held 84% of the budget, and another client's large reply evicted it. A client that streams and one that sends all before it reads look alike, so this was undone for pipelines that advance.
 
 **What remains.** A pause across a shutdown, of over 5 s, a second one, or one that ends within those 50 ms. A pipeline above a third of the budget that advances too slowly for a client with one timeout for all of it, or a stalled one above 27/32.

@@ -219,7 +219,9 @@ def test_resume_after_a_clean_stop_during_the_first_checkpoint(
     assert replica.get_info()["last_sync_mode"] == "resume"
 
 
-@pytest.mark.parametrize("fault", ["damaged log", "missing log", "damaged checkpoint"])
+@pytest.mark.parametrize(
+    "fault", ["damaged log", "missing log", "damaged checkpoint", "damaged checkpoint, no follower"]
+)
 def test_treat_the_only_voter_as_a_lone_primary_whatever_its_flags(
     cluster: Cluster, fault: str
 ) -> None:
@@ -230,6 +232,11 @@ def test_treat_the_only_voter_as_a_lone_primary_whatever_its_flags(
     primary.execute("SAVE")
     assert primary.terminate() == 0
     if fault == "damaged checkpoint":
+        overwrite_bytes(find_file(primary, "checkpoint/manifest"), 20)
+        # The primary waits for an answer from the address in its flag, which has none of the keys.
+        follower.start()
+        keys.check_node(primary.start())
+    elif fault == "damaged checkpoint, no follower":
         overwrite_bytes(find_file(primary, "checkpoint/manifest"), 20)
         # It waits for the silent address in its flag, and recovers from its own log alone.
         primary.start().wait_for_detail("--voters names").execute("FAILOVER", "FORCE")

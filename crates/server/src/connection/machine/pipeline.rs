@@ -96,7 +96,7 @@ impl Pipeline {
         match self.pause.take() {
             Some(pause) if Some(now) <= pause.response_deadline => *self = Self::default(),
             Some(_) => self.pause_deadline = None,
-            None => {}
+            None => self.pause_deadline = self.pause_deadline.map(|_| now + PAUSE_TIMEOUT),
         }
         if self.is_collecting_input() && byte_count >= MIN_PIECE_BYTES {
             self.piece_deadline = Some(now + PIECE_TIMEOUT);

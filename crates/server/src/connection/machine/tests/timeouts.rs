@@ -270,6 +270,27 @@ fn read_a_writing_pipeline_beyond_the_read_ahead_capacity_only_while_it_is_stall
 }
 
 #[test]
+fn let_a_pipeline_pause_long_after_its_last_write() {
+    let mut driver = Driver::new(&[]);
+    driver.machine.set_resends_pipelines(true);
+    (driver.machine).handle_event(Event::WriteFinished(Ok(())), driver.now);
+    for _ in 0..60 {
+        driver.read_chunk(false);
+        let event = Event::InputParsed {
+            byte_count: CHUNK_BYTES,
+            request_count: 200,
+            ends_inside_request: false,
+        };
+        driver.machine.handle_event(event, driver.now);
+        driver.now += Duration::from_millis(100);
+        driver.get_next_action(Wait::Input).unwrap();
+    }
+    driver.status.close_request = CloseRequest::Drain;
+    driver.now += Duration::from_millis(700);
+    assert!(driver.get_next_action(Wait::Input).is_ok());
+}
+
+#[test]
 fn drain_a_connection_that_only_reads_after_its_writes() {
     for (resends_pipelines, interval_ms, expected_ms) in
         [(true, 100, 3200), (true, 1000, 2000), (false, 1000, 1000)]
