@@ -51,9 +51,10 @@ def test_find_both_categories_of_a_query_between_them(primary: Node) -> None:
     check_recall(primary, vectors, queries)
 
 
+# The graph depends on the timing of the load, and one in four reaches the bound.
 @pytest.mark.xfail(
     reason="the traversal converges in the brand or in the category",
-    strict=True,
+    strict=False,
     raises=LowRecallError,
 )
 def test_find_100_products_of_the_brand_of_a_product(primary: Node) -> None:
