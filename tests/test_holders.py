@@ -146,3 +146,19 @@ def test_keep_answering_when_the_primary_is_lost(cluster, primary):
     expected = list_hits(primary, searches)
     primary.kill()
     assert list_hits(replica, searches) == expected
+
+
+@pytest.mark.parametrize("storage", ["memory", "disk"])
+def test_keep_the_popular_vectors_of_a_holder_on_disk(cluster, storage):
+    primary = cluster.start_primary(vector_storage="disk")
+    catalog = load_catalog(primary)
+    replica = cluster.start_replica(primary, vector_storage=storage, failpoints="second-stage")
+    replica.wait_until_serving()
+    queries = catalog.create_vectors(np.random.default_rng(3), 6)
+    searches = [build_knn_command(10, query, knn_options="EF_RUNTIME 40") for query in queries]
+    expected = list_hits(primary, searches)
+    assert list_hits(replica, searches[:5]) == expected[:5]
+    primary.kill()
+    assert list_hits(replica, searches[:5]) == expected[:5]
+    with pytest.raises(redis.BusyLoadingError, match="vectors that are on other nodes"):
+        replica.execute(*searches[5])

@@ -86,9 +86,13 @@ pub(crate) async fn track_holders(context: Arc<Context>) {
                 client.set_status(ReaderStatus::describe_store(store, &mut horizon));
                 let mut nodes = context.list_nodes();
                 nodes.retain(|node| node.address != context.config.address);
-                client.set_holders(&select_holders(nodes, &hasher, |address| {
-                    client.is_connected(address)
-                }));
+                let holders = select_holders(nodes, &hasher, |own| client.is_connected(own));
+                client.set_holders(&holders);
+                // The list of nodes can be empty during an election.
+                if let Some(best_rank) = holders.iter().map(|holder| holder.rank).min() {
+                    let can_keep = !store.options.vector_storage.is_remote();
+                    client.set_popular_fetching(can_keep && is_disk_rank(best_rank));
+                }
             }
             None => client.iter().for_each(|client| client.close_links()),
         }
@@ -115,6 +119,12 @@ fn get_rank(node: &NodeStatus) -> u8 {
     role_rank
         + DISK_RANK * u8::from(node.stores_vectors_on_disk)
         + LAGGING_RANK * u8::from(node.lag_ms > MAX_HOLDER_LAG_MS)
+}
+
+/// A holder in memory computes a distance in less time than this node installs a vector. One on disk reads
+/// the vector either way, and its disk limits all nodes that ask it.
+fn is_disk_rank(rank: u8) -> bool {
+    rank % LAGGING_RANK >= DISK_RANK
 }
 
 /// `hasher` differs between nodes, so that they spread over the read replicas.

@@ -112,6 +112,10 @@ impl TransferHost for NodeHost {
         self.context.list_nodes()
     }
 
+    fn is_stream_in_transit(&self) -> bool {
+        self.context.topology.upstream.is_in_transit()
+    }
+
     fn get_stream_lag(&self) -> Duration {
         let commit_index = self.context.log.get_bounds().commit_index;
         self.context.topology.get_stream_lag(commit_index)

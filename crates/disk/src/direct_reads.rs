@@ -2,6 +2,7 @@
 //! other thread borrows one, and waits once for its whole batch.
 
 use crate::kernel_queue::{DirectRead, KernelQueue, ReadBatch, create_signal};
+use crate::read_priority::yield_to_priority_reads;
 use crate::{AlignedBuffer, MAX_RANGE_COUNT};
 use parking_lot::Mutex;
 use std::cell::RefCell;
@@ -106,6 +107,7 @@ impl DirectReads {
         reads: &[DirectRead],
         buffer: &mut AlignedBuffer,
     ) -> Option<Vec<usize>> {
+        let _turn = yield_to_priority_reads().await;
         // A busy loop polls the eventfd seldom, and the device would idle while ended reads hold permits.
         if device_permits.available_permits() < reads.len() {
             (self.queue.lock()).collect_batches(false, release_permits, finish_batch);

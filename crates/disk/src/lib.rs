@@ -8,6 +8,7 @@ mod direct_reads;
 mod directory;
 mod kernel_queue;
 mod page_cache;
+mod read_priority;
 mod scattered_reader;
 mod step_hook;
 mod temporary_directory;
@@ -21,6 +22,7 @@ pub use directory::{
 };
 pub use kernel_queue::MAX_RANGE_COUNT;
 pub use page_cache::CachedPages;
+pub use read_priority::ReadPriority;
 pub use scattered_reader::{ScatteredBytes, ScatteredReader};
 pub use step_hook::StepHook;
 pub use temporary_directory::TemporaryDirectory;

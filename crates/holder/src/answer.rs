@@ -1,8 +1,8 @@
 //! Answers one request from a store, while records are applied to it.
 //!
-//! Invariant: a torn, newer or older vector is never used. Either no record was being applied
-//! throughout the read, and the slots have the requested fingerprints. Or each item is computed from a
-//! private copy of the vector, whose fingerprint is computed and compared with the requested one.
+//! Invariant: a torn, newer or older vector is never used. Either the slot had the requested fingerprint,
+//! and was not written during the read. Or the item is computed from a private copy of the vector, whose
+//! fingerprint is computed and compared with the requested one.
 
 use crate::{RecentVersions, Refusal};
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use vecgraft_model::SlotIndex;
 use vecgraft_state::Store;
 use vecgraft_state::holders::{VectorQuery, VectorRequest};
 use vecgraft_state::table::Table;
-use vecgraft_vectors::AlignedBuffer;
+use vecgraft_vectors::{AlignedBuffer, ReadStamp};
 
 /// Returns what [`VectorHolders::send_request`](crate::VectorHolders::send_request) promises. It
 /// blocks if the vectors are on disk.
@@ -41,22 +41,20 @@ pub fn answer_request(
         return Err(refusal);
     }
     let mut writer = ItemWriter::new(&table, request)?;
-    let is_idle = || store.get_started_index() == log_index;
-    if is_idle() && writer.try_measure_in_place(&node_slots) && is_idle() {
-        return Ok(writer.items.into());
-    }
-    let mut missing_indexes = HashMap::<SlotIndex, Vec<usize>>::new();
     let buffer = &mut AlignedBuffer::default();
-    let result = vectors.visit_vectors(&node_slots, buffer, |index, vector| {
-        if !writer.write_if_matching(index, vector) {
-            (missing_indexes.entry(node_slots[index]).or_default()).push(index);
+    let indexes = writer.measure_in_place(&node_slots);
+    let node_slots = Vec::from_iter(indexes.iter().map(|&index| node_slots[index]));
+    let mut missing_indexes = HashMap::<SlotIndex, Vec<usize>>::new();
+    let result = vectors.visit_vectors(&node_slots, buffer, |rank, vector| {
+        if !writer.write_if_matching(indexes[rank], vector, true) {
+            (missing_indexes.entry(node_slots[rank]).or_default()).push(indexes[rank]);
         }
     });
     result.map_err(|error| Refusal::Failed(error.to_string()))?;
     if !missing_indexes.is_empty() {
         recent_versions.visit_vectors(&table, |node_slot, vector| {
             if let Some(indexes) = missing_indexes.get_mut(&node_slot) {
-                indexes.retain(|&index| !writer.write_if_matching(index, vector));
+                indexes.retain(|&index| !writer.write_if_matching(index, vector, false));
             }
         });
     }
@@ -72,6 +70,8 @@ struct ItemWriter<'a> {
     query: Option<ExactQuery>,
     item_bytes: usize,
     items: Vec<u8>,
+    /// For each version, if its slot held it before any read.
+    stamps: Vec<Option<ReadStamp>>,
 }
 
 impl<'a> ItemWriter<'a> {
@@ -100,27 +100,40 @@ impl<'a> ItemWriter<'a> {
             query,
             item_bytes,
             items: vec![0; request.versions.len() * item_bytes],
+            stamps: (request.versions.iter())
+                .map(|own| table.vectors.begin_read(own.node_slot, own.fingerprint))
+                .collect(),
         })
     }
 
-    /// Writes all distances without copying a vector. They are wrong if a slot changes meanwhile.
-    fn try_measure_in_place(&mut self, node_slots: &[SlotIndex]) -> bool {
+    /// Writes the distances of the slots that do not change meanwhile, without copying a vector. Returns
+    /// the indexes of the other items.
+    fn measure_in_place(&mut self, node_slots: &[SlotIndex]) -> Vec<usize> {
         let (vectors, items) = (&self.table.vectors, self.items.as_chunks_mut().0);
-        let Some(query) = self.query.as_ref().filter(|_| vectors.is_resident()) else {
-            return false;
+        let mut other_indexes = Vec::new();
+        let write_item = |index: usize, distance: f32| match self.stamps[index] {
+            Some(stamp) if vectors.is_unchanged(stamp) => items[index] = distance.to_le_bytes(),
+            _ => other_indexes.push(index),
         };
-        let write_item = |index: usize, distance: f32| items[index] = distance.to_le_bytes();
-        let buffer = &mut AlignedBuffer::default();
-        (self.request.versions.iter())
-            .all(|version| vectors.peek_fingerprint(version.node_slot) == version.fingerprint)
-            && (vectors.measure_vectors(query, node_slots, buffer, write_item)).is_ok()
+        let (query, buffer) = (self.query.as_ref(), &mut AlignedBuffer::default());
+        match (query.filter(|_| vectors.is_resident()))
+            .map(|query| vectors.measure_vectors(query, node_slots, buffer, write_item))
+        {
+            Some(Ok(())) => other_indexes,
+            _ => Vec::from_iter(0..node_slots.len()),
+        }
     }
 
-    /// Writes item `index` and returns true, if `vector` is the requested version.
-    fn write_if_matching(&mut self, index: usize, vector: &[u8]) -> bool {
-        let expected = self.request.versions[index].fingerprint;
-        if vector.len() != self.table.vectors.get_vector_bytes()
-            || self.table.vectors.compute_fingerprint(vector) != expected
+    /// Writes item `index` and returns true, if `vector` is the requested version. `is_from_slot`
+    /// tells that it was read from the table, and not from the undo log.
+    fn write_if_matching(&mut self, index: usize, vector: &[u8], is_from_slot: bool) -> bool {
+        let (vectors, expected) = (
+            &self.table.vectors,
+            self.request.versions[index].fingerprint,
+        );
+        if vector.len() != vectors.get_vector_bytes()
+            || !(is_from_slot && self.stamps[index].is_some_and(|own| vectors.is_unchanged(own)))
+                && vectors.compute_fingerprint(vector) != expected
         {
             return false;
         }

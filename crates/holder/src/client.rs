@@ -2,6 +2,7 @@
 
 use crate::ReaderStatus;
 use crate::link::{Link, SharedStatus};
+use crate::recent_requests::RecentRequests;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use rand::seq::SliceRandom;
@@ -15,7 +16,8 @@ use tokio::sync::mpsc::unbounded_channel;
 use tokio::task::unconstrained;
 use tokio::time::timeout;
 use vecgraft_model::LogIndex;
-use vecgraft_state::holders::{VectorHolders, VectorRequest};
+use vecgraft_state::holders::{VectorHolders, VectorRequest, VectorVersion};
+use vecgraft_state::table::Table;
 use vecgraft_suspension::{is_in_job, suspend_until};
 use vecgraft_transport::Transport;
 
@@ -112,6 +114,8 @@ pub struct HolderClient {
     /// the requests of one turn in one message, and wakes no other thread.
     link_sets: RwLock<Vec<RuntimeLinks>>,
     overwriting_index: AtomicU64,
+    /// Present while this node fetches popular vectors.
+    recent_requests: RwLock<Option<RecentRequests>>,
 }
 
 impl HolderClient {
@@ -123,6 +127,7 @@ impl HolderClient {
             reader_status: SharedStatus::default(),
             link_sets,
             overwriting_index: AtomicU64::new(0),
+            recent_requests: RwLock::default(),
         }
     }
 
@@ -138,12 +143,21 @@ impl HolderClient {
             .for_each(|set| set.set_holders(holders, &self.transport, &self.reader_status));
     }
 
+    /// While `is_enabled`, a popular vector is fetched and kept instead of its distance.
+    pub fn set_popular_fetching(&self, is_enabled: bool) {
+        if self.recent_requests.read().is_some() != is_enabled {
+            let recent_requests = is_enabled.then(RecentRequests::default);
+            *self.recent_requests.write() = recent_requests;
+        }
+    }
+
     pub fn is_connected(&self, address: &str) -> bool {
         (self.link_sets.read()[0].list_connected_links())
             .any(|known| known.link.status.address == address)
     }
 
     pub fn close_links(&self) {
+        self.set_popular_fetching(false);
         (self.link_sets.write().iter_mut()).for_each(|set| set.links.clear());
     }
 
@@ -243,6 +257,21 @@ impl VectorHolders for HolderClient {
         let runtime = self.link_sets.read()[0].runtime.clone();
         let _guard = runtime.enter();
         futures_executor::block_on(unconstrained(self.ask_holders(None, request)))
+    }
+
+    fn select_popular_vectors(
+        &self,
+        table: &Table,
+        versions: &[(usize, VectorVersion)],
+    ) -> Option<Vec<bool>> {
+        let requests = self.recent_requests.read();
+        let requests = requests.as_ref()?;
+        let is_initial =
+            requests.is_initial_request(versions.len() * table.vectors.get_vector_bytes());
+        let is_popular = |slot| is_initial || requests.record_request(table.id, slot);
+        Some(Vec::from_iter(
+            versions.iter().map(|(_, own)| is_popular(own.node_slot)),
+        ))
     }
 
     fn get_overwriting_index(&self) -> LogIndex {

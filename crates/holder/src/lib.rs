@@ -11,6 +11,7 @@ mod client;
 mod latency;
 mod link;
 mod messages;
+mod recent_requests;
 mod recent_versions;
 mod server;
 #[cfg(test)]

@@ -8,6 +8,7 @@ use crate::messages::{Refusal, Reply, ReplyBatch, Request, RequestBatch, get_clu
 use crate::{ReaderStatus, RecentVersions, answer_request};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -19,11 +20,14 @@ use vecgraft_state::Store;
 use vecgraft_state::holders::VectorRequest;
 use vecgraft_threads::roles::HOLDER;
 use vecgraft_transport::{Packed, PeerConnection, TransportError};
+use vecgraft_vectors::ReadPriority;
 
 /// Reading this many bytes of vectors takes about 100 µs, for which it delays its batch.
 const MAX_SHORT_BYTES: usize = 1 << 20;
 /// Long requests that run at once for each `holder` thread, if they wait for the disk.
 const DISK_READS_PER_THREAD: u32 = 4;
+/// A request that takes longer shows a saturated disk, of which this node's own searches then get less.
+const DISK_PRIORITY_DELAY: Duration = Duration::from_millis(5);
 /// Above the running reads of a node with 64 cores, each of which has one request.
 const MAX_UNFINISHED_COUNT: usize = 2048;
 /// A healthy node trails another by less. It is half of the time after which a request is hedged.
@@ -185,16 +189,24 @@ impl HolderServer {
         request: Arc<VectorRequest>,
     ) -> Reply {
         let store = host.get_serving_store().ok_or(Refusal::NotServing)?;
-        let permit_count = match store.options.vector_storage.is_disk() {
+        let is_disk = store.options.vector_storage.is_disk();
+        let permit_count = match is_disk {
             true => 1,
             false if is_short(&store, &recent_versions, &request) => {
                 return answer_request(&store, &recent_versions, &request);
             }
             false => DISK_READS_PER_THREAD,
         };
-        let _permits = self.permits.acquire_many(permit_count).await;
-        let job = spawn_blocking(move || answer_request(&store, &recent_versions, &request));
-        job.await.unwrap_or(Err(Refusal::NotServing))
+        let mut answer = pin!(async {
+            let _permits = self.permits.acquire_many(permit_count).await;
+            let job = spawn_blocking(move || answer_request(&store, &recent_versions, &request));
+            job.await.unwrap_or(Err(Refusal::NotServing))
+        });
+        if let Ok(reply) = timeout(DISK_PRIORITY_DELAY, &mut answer).await {
+            return reply;
+        }
+        let _priority = is_disk.then(ReadPriority::acquire_priority);
+        answer.await
     }
 }
 

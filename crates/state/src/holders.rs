@@ -7,6 +7,7 @@ use crate::Store;
 use crate::table::Table;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use vecgraft_distance::ExactQuery;
 use vecgraft_model::{CommandError, LogIndex, Metric, SlotIndex, TableId, VectorFormat};
 use vecgraft_vectors::Fingerprint;
 
@@ -46,6 +47,16 @@ pub trait VectorHolders: Send + Sync {
     /// little-endian `f32` distance, or a vector. An error says why none did.
     fn send_request(&self, request: VectorRequest) -> Result<Bytes, String>;
 
+    /// Records that the distances of `versions` are needed. Returns for each whether it is cheaper to
+    /// fetch and keep the vector, or `None` if that holds for none.
+    fn select_popular_vectors(
+        &self,
+        _table: &Table,
+        _versions: &[(usize, VectorVersion)],
+    ) -> Option<Vec<bool>> {
+        None
+    }
+
     /// Returns the log index of the latest holder that no longer had a requested vector, or 0.
     fn get_overwriting_index(&self) -> LogIndex {
         0
@@ -76,14 +87,22 @@ impl AbsentVectors {
         is_absent
     }
 
-    /// Calls `visit(index, distance)` with the distance from `query` to each vector.
+    /// Calls `visit(index, distance)` with the distance from `query` to each vector. It fetches and
+    /// installs the popular ones.
     pub fn measure_vectors(
-        &self,
+        mut self,
         store: &Store,
         table: &Table,
         query: &[u8],
         mut visit: impl FnMut(usize, f32),
     ) -> Result<(), CommandError> {
+        if let Some(popular) = self.take_popular_vectors(store, table) {
+            let mut exact_query = ExactQuery::default();
+            exact_query.set_vector(table.options.metric, table.options.format, query);
+            popular.fetch_vectors(store, table, |index, vector| {
+                visit(index, exact_query.compute_distance(vector));
+            })?;
+        }
         for versions in self.versions.chunks(MAX_MEASURED_COUNT) {
             let reply = request_items(store, table, Some(query), versions)?;
             for (&(index, _), &bytes) in versions.iter().zip(reply.as_chunks().0) {
@@ -91,6 +110,13 @@ impl AbsentVectors {
             }
         }
         Ok(())
+    }
+
+    fn take_popular_vectors(&mut self, store: &Store, table: &Table) -> Option<Self> {
+        let holders = store.holders.get().filter(|_| !self.versions.is_empty())?;
+        let mut flags = (holders.select_popular_vectors(table, &self.versions)?).into_iter();
+        let versions = Vec::from_iter(self.versions.extract_if(.., |_| flags.next() == Some(true)));
+        (!versions.is_empty()).then_some(Self { versions })
     }
 
     /// Calls `visit(index, vector)` with each vector, after checking and installing it.

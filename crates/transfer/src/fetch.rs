@@ -89,8 +89,13 @@ impl Fetch {
             if let Some(error) = member.load_error.lock().take() {
                 return Err(error);
             }
+            let (host, now) = (&self.transfer.host, Instant::now());
             let is_yielding = member.manifest.is_vectors_only()
-                && stream_priority.must_yield(self.transfer.host.get_stream_lag(), Instant::now());
+                && stream_priority.must_yield(
+                    host.get_stream_lag(),
+                    host.is_stream_in_transit(),
+                    now,
+                );
             member.is_yielding.store(is_yielding, Relaxed);
             if member.has_progress.swap(false, Relaxed) || is_yielding {
                 (idle_duration, stall_duration) = Default::default();

@@ -31,6 +31,8 @@ pub trait TransferHost: Send + Sync {
     fn list_nodes(&self) -> Vec<NodeStatus>;
     /// Returns the lag of the local log, or zero while there is no primary.
     fn get_stream_lag(&self) -> Duration;
+    /// Returns whether a message of the stream has begun to arrive and is incomplete.
+    fn is_stream_in_transit(&self) -> bool;
 }
 
 pub struct Transfer {

@@ -4,6 +4,7 @@
 //! all-zero vector has a fingerprint of zeros and adds 0, so a slot that was never written needs no marker.
 
 use crate::fingerprint::{Fingerprint, HASH_WORD_COUNT};
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64, fence};
 use vecgraft_memory::AtomicTable;
@@ -39,14 +40,43 @@ fn mix_bits(mut value: u64) -> u64 {
     value ^ (value >> 31)
 }
 
+/// A reader of one slot seldom shares its counters with a writer of another.
+const WRITE_COUNTER_COUNT: usize = 128;
+
+/// While the counts differ, a slot that maps to them is being written.
+#[derive(Default)]
+struct WriteCounter {
+    started_count: AtomicU32,
+    finished_count: AtomicU32,
+}
+
+/// Marks slots as being written until it is dropped.
+pub(crate) struct WriteGuard<'a> {
+    checksums: &'a Checksums,
+    slots: Range<u32>,
+}
+
+impl Drop for WriteGuard<'_> {
+    fn drop(&mut self) {
+        for counter in self.checksums.list_counters(self.slots.clone()) {
+            counter.finished_count.fetch_add(1, Release);
+        }
+    }
+}
+
+/// Taken before a slot is read. It tells afterwards whether a write may have overlapped the read.
+#[derive(Clone, Copy)]
+pub struct ReadStamp {
+    slot: SlotIndex,
+    finished_count: u32,
+}
+
 pub(crate) struct Checksums {
     table_id: TableId,
     zero_vector: Fingerprint,
     cells: AtomicTable<AtomicU32>,
     hashes: AtomicTable<AtomicU32>,
-    /// While these differ, a fingerprint may be torn.
-    started_write_count: AtomicU64,
-    finished_write_count: AtomicU64,
+    write_counters: Box<[WriteCounter; WRITE_COUNTER_COUNT]>,
     digest: AtomicU64,
     /// The wrapping sum of [`compute_hash_digest`] over all slots.
     hash_digest: AtomicU64,
@@ -62,8 +92,7 @@ impl Checksums {
             ),
             cells: AtomicTable::new(1),
             hashes: AtomicTable::new(HASH_WORD_COUNT),
-            started_write_count: AtomicU64::new(0),
-            finished_write_count: AtomicU64::new(0),
+            write_counters: Box::new(std::array::from_fn(|_| WriteCounter::default())),
             digest: AtomicU64::new(0),
             hash_digest: AtomicU64::new(0),
         }
@@ -116,14 +145,51 @@ impl Checksums {
     /// Returns a fingerprint that the slot has had, even if it is being written. No writer waits.
     pub fn get_fingerprint(&self, slot: SlotIndex) -> Fingerprint {
         loop {
-            let finished_count = self.finished_write_count.load(Acquire);
+            let stamp = self.begin_read(slot);
             let fingerprint = self.peek_fingerprint(slot);
-            fence(Acquire);
-            if self.started_write_count.load(Relaxed) == finished_count {
+            if self.is_unchanged(stamp) {
                 return fingerprint;
             }
             std::thread::yield_now();
         }
+    }
+
+    #[inline]
+    pub fn begin_read(&self, slot: SlotIndex) -> ReadStamp {
+        let finished_count = self.get_counter(slot.0).finished_count.load(Acquire);
+        ReadStamp {
+            slot,
+            finished_count,
+        }
+    }
+
+    /// Returns false if the slot has been written at any moment since `stamp`, and seldom otherwise.
+    #[inline]
+    pub fn is_unchanged(&self, stamp: ReadStamp) -> bool {
+        fence(Acquire);
+        self.get_counter(stamp.slot.0).started_count.load(Relaxed) == stamp.finished_count
+    }
+
+    /// A write that changes a present vector holds the result across its bytes and its fingerprint.
+    /// [`Self::get_fingerprint`] waits meanwhile, so the write must not block.
+    pub fn begin_write(&self, slots: Range<u32>) -> WriteGuard<'_> {
+        for counter in self.list_counters(slots.clone()) {
+            counter.started_count.fetch_add(1, Relaxed);
+        }
+        fence(Release);
+        WriteGuard {
+            checksums: self,
+            slots,
+        }
+    }
+
+    #[inline]
+    fn get_counter(&self, slot: u32) -> &WriteCounter {
+        &self.write_counters[slot as usize % WRITE_COUNTER_COUNT]
+    }
+
+    fn list_counters(&self, slots: Range<u32>) -> impl Iterator<Item = &WriteCounter> {
+        (slots.take(WRITE_COUNTER_COUNT)).map(|slot| self.get_counter(slot))
     }
 
     pub fn compute_digest_delta(&self, slot: SlotIndex, checksum: u32) -> u64 {
@@ -148,15 +214,13 @@ impl Checksums {
     pub fn set_fingerprints(
         &self,
         first_slot: SlotIndex,
-        fingerprints: impl IntoIterator<Item = Fingerprint>,
+        fingerprints: impl IntoIterator<Item = Fingerprint, IntoIter: ExactSizeIterator>,
     ) {
         let (mut digest_delta, mut hash_digest_delta) = (0u64, 0u64);
-        self.started_write_count.fetch_add(1, Relaxed);
-        fence(Release);
-        for (Fingerprint { checksum, hash }, slot) in fingerprints
-            .into_iter()
-            .zip((first_slot.0..).map(SlotIndex))
-        {
+        let fingerprints = fingerprints.into_iter();
+        let slots = first_slot.0..first_slot.0 + fingerprints.len() as u32;
+        let _guard = self.begin_write(slots.clone());
+        for (Fingerprint { checksum, hash }, slot) in fingerprints.zip(slots.map(SlotIndex)) {
             digest_delta = digest_delta.wrapping_add(self.compute_digest_delta(slot, checksum));
             let old_hash = self.peek_fingerprint(slot).hash;
             hash_digest_delta = hash_digest_delta
@@ -169,7 +233,6 @@ impl Checksums {
                 .get_cell(slot.to_index())
                 .store(checksum, Release);
         }
-        self.finished_write_count.fetch_add(1, Release);
         self.digest.fetch_add(digest_delta, Relaxed);
         self.hash_digest.fetch_add(hash_digest_delta, Relaxed);
     }

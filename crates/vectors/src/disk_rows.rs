@@ -86,6 +86,7 @@ impl DiskRows {
         self.imports.forget_slot(slot);
         let vector = Arc::from(vector);
         let mut locked_slot = self.buffer.vectors.lock_slot(slot);
+        let _guard = checksums.begin_write(slot.0..slot.0 + 1);
         locked_slot.insert_vector(vector);
         checksums.set_fingerprints(slot, [fingerprint]);
         Ok(())

@@ -7,7 +7,7 @@ use crate::absent_slots::split_by_word;
 use crate::disk_rows::DiskRows;
 use crate::released_groups::is_zero;
 use crate::table::Rows;
-use crate::{Fingerprint, VectorError, VectorTable};
+use crate::{Fingerprint, ReadStamp, VectorError, VectorTable};
 use std::ops::Range;
 use vecgraft_disk::AlignedBuffer;
 use vecgraft_model::SlotIndex;
@@ -24,6 +24,21 @@ impl VectorTable {
     #[inline]
     pub fn peek_fingerprint(&self, slot: SlotIndex) -> Fingerprint {
         self.checksums.peek_fingerprint(slot)
+    }
+
+    /// Returns `None` unless the slot has `fingerprint`. If [`Self::is_unchanged`] then holds for the
+    /// result, a read of the slot in between has got the vector with that fingerprint.
+    #[inline]
+    pub fn begin_read(&self, slot: SlotIndex, fingerprint: Fingerprint) -> Option<ReadStamp> {
+        let stamp = self.checksums.begin_read(slot);
+        // Releasing a slot clears its bytes after its fingerprint, outside of any `WriteGuard`.
+        (fingerprint != Fingerprint::default() && self.peek_fingerprint(slot) == fingerprint)
+            .then_some(stamp)
+    }
+
+    #[inline]
+    pub fn is_unchanged(&self, stamp: ReadStamp) -> bool {
+        self.checksums.is_unchanged(stamp)
     }
 
     #[inline]
@@ -73,13 +88,16 @@ impl VectorTable {
         Ok(())
     }
 
-    /// Installs one vector if its slot is absent and has its fingerprint. It does not wait for the disk.
+    /// Installs one vector if its slot is absent and has its fingerprint. It does not wait for the disk,
+    /// and leaves the slot absent if the disk is behind.
     pub fn install_vector(&self, slot: SlotIndex, vector: &[u8]) -> Result<(), VectorError> {
         let Rows::Disk(rows) = &self.rows else {
             return self.install_vectors(slot, vector, &mut AlignedBuffer::default());
         };
+        if !rows.buffer.has_spare_capacity() {
+            return Ok(());
+        }
         let fingerprint = self.compute_fingerprint(vector);
-        rows.buffer.wait_for_capacity();
         let word = self.absent.lock_word(slot.0);
         if self.is_absent(slot) && fingerprint == self.peek_fingerprint(slot) {
             self.mark_used(slot);
@@ -113,8 +131,8 @@ impl VectorTable {
                 bytes.copy_from_slice(vectors);
                 fingerprints.extend(slots.clone().map(compute_fingerprint));
                 // A slot that is written from here on stays in the write buffer, and no other call
-                // writes to the file until these slots are marked as present.
-                let flush_guard = rows.buffer.pause_flushes();
+                // writes these slots until they are marked as present.
+                let flush_guard = rows.buffer.lock_slots(slots.clone());
                 self.write_late_vectors(rows, first_slot, bytes, &fingerprints)?;
                 Some(flush_guard)
             }
@@ -231,5 +249,66 @@ mod tests {
         });
         let buffer = &mut AlignedBuffer::default();
         assert_eq!(table.read_vector(slot, buffer).unwrap(), new_vector);
+    }
+
+    #[test]
+    fn install_vectors_while_a_flush_waits_for_the_log() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let (entry_sender, entries) = std::sync::mpsc::channel();
+        let log_lock = std::sync::Arc::new(parking_lot::Mutex::new(()));
+        let barrier_lock = log_lock.clone();
+        let config = StorageConfig::Disk {
+            directory: directory.path().to_owned(),
+            write_barrier: WriteBarrier::new(move || {
+                let _ = entry_sender.send(());
+                drop(barrier_lock.try_lock_for(Duration::from_secs(30)));
+                Ok(())
+            }),
+            min_vector_bytes: 0,
+        };
+        let (old_vector, new_vector) = ([1; 512], [2; 512]);
+        let table = VectorTable::new(&config, TableId(1), old_vector.len());
+        let Rows::Disk(rows) = &table.rows else {
+            unreachable!("the table is on disk");
+        };
+        table.import_fingerprints(SlotIndex(0), &[table.compute_fingerprint(&old_vector); 2]);
+        let log_guard = log_lock.lock();
+        table.write_vector(SlotIndex(1), &new_vector).unwrap();
+        entries.recv().unwrap();
+        let (chunk, buffer) = (old_vector.repeat(2), &mut AlignedBuffer::default());
+        let start_time = std::time::Instant::now();
+        (table.install_vectors(SlotIndex(0), &chunk, buffer)).unwrap();
+        assert!(start_time.elapsed() < Duration::from_secs(25));
+        drop(log_guard);
+        rows.buffer.save_vectors(2).unwrap();
+        assert_eq!(table.read_vector(SlotIndex(0), buffer).unwrap(), old_vector);
+        assert_eq!(table.read_vector(SlotIndex(1), buffer).unwrap(), new_vector);
+    }
+
+    #[test]
+    fn confirm_no_read_that_overlaps_a_write_of_its_slot() {
+        let vectors = [[1; 16 << 10], [2; 16 << 10]];
+        let table = VectorTable::new(&StorageConfig::Memory, TableId(1), vectors[0].len());
+        let (slot, fingerprint) = (SlotIndex(0), table.compute_fingerprint(&vectors[0]));
+        table.write_vector(slot, &vectors[0]).unwrap();
+        let stamp = table.begin_read(slot, fingerprint).unwrap();
+        table.write_vector(SlotIndex(1), &vectors[1]).unwrap();
+        assert!(table.is_unchanged(stamp));
+        std::thread::scope(|scope| {
+            let writer = scope.spawn(|| {
+                for vector in vectors.iter().cycle().take(20_000) {
+                    table.write_vector(slot, vector).unwrap();
+                }
+            });
+            let buffer = &mut AlignedBuffer::default();
+            while !writer.is_finished() {
+                if let Some(stamp) = table.begin_read(slot, fingerprint) {
+                    let vector = table.read_vector(slot, buffer).unwrap();
+                    assert!(!table.is_unchanged(stamp) || vector == vectors[0]);
+                }
+            }
+        });
+        assert!(!table.is_unchanged(stamp));
+        assert!(table.begin_read(slot, fingerprint).is_none());
     }
 }

@@ -11,6 +11,7 @@
 //!   dirty one would put the old bytes back on the disk. See `journal/disk-mode-writes.md`.
 
 use crate::concurrent_writes::run_writes;
+use crate::range_lock::RangeLock;
 use crate::released_groups::is_zero;
 use crate::vector_file::FileLayout;
 use std::io;
@@ -30,21 +31,23 @@ pub(crate) type SlotWrite = (u32, Arc<[u8]>);
 type Run<'a> = (Range<u64>, &'a [SlotWrite]);
 
 /// Writes `slot_writes`, which are sorted by slot index, and calls `finish_run` with each part of
-/// them that the file holds. They are durable only after [`BlockFile::sync_data`]. Nothing else may
-/// write to `file` during the call.
+/// them that the file holds. They are durable only after [`BlockFile::sync_data`]. Any other writer of
+/// `file` must hold its pages in `range_lock`, under which each run is written and finished.
 pub(crate) fn write_slots(
     file: &BlockFile,
+    range_lock: &RangeLock,
     layout: FileLayout,
     slot_writes: &[SlotWrite],
     finish_run: impl Fn(&[SlotWrite]) + Sync,
 ) -> io::Result<()> {
-    let slot_writes = &punch_zero_runs(file, layout, slot_writes, &finish_run)?;
+    let slot_writes = &punch_zero_runs(file, range_lock, layout, slot_writes, &finish_run)?;
     let cached_pages = file.map_cached_pages().ok();
     let (cached_runs, uncached_runs): (Vec<Run>, Vec<Run>) =
         split_runs(layout, file.get_sector_bytes(), slot_writes).partition(|(sectors, _)| {
             (cached_pages.as_ref()).is_some_and(|pages| pages.covers_range(sectors.clone()))
         });
-    for (_, run) in &cached_runs {
+    for (sectors, run) in &cached_runs {
+        let _guard = range_lock.lock_range(sectors.clone());
         // A longer write would allocate a large folio, which is charged and evicted as a whole.
         for (slot_index, vector) in *run {
             file.write_cached(vector, layout.get_slot_offset(*slot_index))?;
@@ -55,12 +58,13 @@ pub(crate) fn write_slots(
         // Otherwise a checkpoint's `fdatasync` would meet half a minute of scattered writes.
         file.start_writeback();
     }
-    write_runs_directly(file, layout, uncached_runs, finish_run)
+    write_runs_directly(file, range_lock, layout, uncached_runs, finish_run)
 }
 
 /// Frees the blocks of adjacent zero vectors instead of writing them. Returns the other writes.
 fn punch_zero_runs(
     file: &BlockFile,
+    range_lock: &RangeLock,
     layout: FileLayout,
     slot_writes: &[SlotWrite],
     finish_run: impl Fn(&[SlotWrite]),
@@ -74,7 +78,9 @@ fn punch_zero_runs(
             layout.get_slot_offset(run[0].0),
             run.len() * layout.vector_bytes,
         );
-        if byte_count >= BLOCK_BYTES && is_zero(&run[0].1) && file.punch_hole(offset, byte_count)? {
+        let guard = (byte_count >= BLOCK_BYTES && is_zero(&run[0].1))
+            .then(|| range_lock.lock_range(offset..offset + byte_count as u64));
+        if guard.is_some() && file.punch_hole(offset, byte_count)? {
             finish_run(run);
         } else {
             other_writes.extend_from_slice(run);
@@ -85,11 +91,13 @@ fn punch_zero_runs(
 
 fn write_runs_directly(
     file: &BlockFile,
+    range_lock: &RangeLock,
     layout: FileLayout,
     runs: Vec<Run>,
     finish_run: impl Fn(&[SlotWrite]) + Sync,
 ) -> io::Result<()> {
     run_writes(runs, MAX_THREAD_COUNT, |(sectors, run), buffer| {
+        let _guard = range_lock.lock_range(sectors.clone());
         let bytes = buffer.get_bytes_mut((sectors.end - sectors.start) as usize);
         if bytes.len() > run.len() * layout.vector_bytes {
             file.read_uncached(bytes, sectors.start)?;
@@ -168,7 +176,7 @@ mod tests {
         assert!(expected_slots.len() >= slot_indexes.len() / 2);
         let slot_writes =
             Vec::from_iter(slot_indexes.iter().map(|index| (*index, [1; 4096].into())));
-        write_slots(&file, layout, &slot_writes, |_| {}).unwrap();
+        write_slots(&file, &RangeLock::default(), layout, &slot_writes, |_| {}).unwrap();
         assert_eq!(list_cached_slots(), expected_slots);
     }
 
@@ -199,7 +207,8 @@ mod tests {
                             file.prefetch_range(offset, vector_bytes);
                         }
                     });
-                    let result = write_slots(&file, layout, &slot_writes, |_| {});
+                    let result =
+                        write_slots(&file, &RangeLock::default(), layout, &slot_writes, |_| {});
                     is_writing.store(false, Relaxed);
                     result.unwrap();
                 });

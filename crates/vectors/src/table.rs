@@ -177,8 +177,9 @@ impl VectorTable {
             self.mark_used(slot);
             match &self.rows {
                 Rows::Memory(rows) => {
-                    self.checksums
-                        .set_fingerprints(slot, [self.compute_fingerprint(vector)]);
+                    let fingerprint = self.compute_fingerprint(vector);
+                    let _guard = self.checksums.begin_write(slot.0..slot.0 + 1);
+                    self.checksums.set_fingerprints(slot, [fingerprint]);
                     fence(Release);
                     rows.write_row(slot.to_index(), vector);
                     Ok(())

@@ -5,11 +5,14 @@
 
 use crate::buffered_vectors::BufferedVectors;
 use crate::lazy_file::LazyFile;
+use crate::range_lock::{RangeGuard, RangeLock};
 use crate::sector_writer::{SlotWrite, write_slots};
 use crate::vector_file::FileLayout;
 use crate::{VectorError, WriteBarrier};
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use std::ops::Range;
 use std::time::Duration;
+use vecgraft_disk::BLOCK_BYTES;
 use vecgraft_model::SlotIndex;
 
 /// A writer waits while all tables together have buffered this many bytes, and its own table has any.
@@ -49,6 +52,7 @@ pub(crate) struct WriteBuffer {
     /// Serializes flushes. It holds the error of the first failed `fdatasync`, after which the disk
     /// may have dropped earlier writes.
     flush_lock: Mutex<Option<VectorError>>,
+    range_lock: RangeLock,
 }
 
 impl WriteBuffer {
@@ -65,13 +69,19 @@ impl WriteBuffer {
             flush_requested: Condvar::new(),
             flush_progressed: Condvar::new(),
             flush_lock: Mutex::default(),
+            range_lock: RangeLock::default(),
         }
+    }
+
+    /// Returns whether a write that can be left out would delay no other.
+    pub fn has_spare_capacity(&self) -> bool {
+        self.count_bytes() < URGENT_BYTES
     }
 
     /// Waits until one more vector fits. While flushes fail it does not wait, so that a record
     /// is never half applied; the applier checks [`Self::get_write_failure`] between records.
     pub fn wait_for_capacity(&self) {
-        if self.count_bytes() < URGENT_BYTES {
+        if self.has_spare_capacity() {
             return;
         }
         let mut state = self.state.lock();
@@ -128,9 +138,17 @@ impl WriteBuffer {
         }
     }
 
-    /// While the guard exists, only its holder writes to the file, and no slot leaves the buffer.
+    /// While the guard exists, no slot leaves the buffer.
     pub fn pause_flushes(&self) -> MutexGuard<'_, Option<VectorError>> {
         self.flush_lock.lock()
+    }
+
+    /// While the guard exists, only its holder writes to the pages of `slots`, and none of them leaves
+    /// the buffer. Other slots are flushed meanwhile.
+    pub fn lock_slots(&self, slots: Range<u32>) -> RangeGuard<'_> {
+        let [start, end] = [slots.start, slots.end].map(|slot| self.layout.get_slot_offset(slot));
+        let block_bytes = BLOCK_BYTES as u64;
+        (self.range_lock).lock_range(start - start % block_bytes..end.next_multiple_of(block_bytes))
     }
 
     pub fn close(&self) {
@@ -181,7 +199,13 @@ impl WriteBuffer {
                 self.flush_progressed.notify_all();
             }
         };
-        Ok(write_slots(file, self.layout, &slot_writes, remove_run)?)
+        Ok(write_slots(
+            file,
+            &self.range_lock,
+            self.layout,
+            &slot_writes,
+            remove_run,
+        )?)
     }
 
     /// A failed flush is retried only after `FLUSH_INTERVAL`.

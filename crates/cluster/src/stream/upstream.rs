@@ -31,11 +31,12 @@ pub(super) async fn stream_from_upstream(context: &Context, primary: &PrimaryVie
     }
 }
 
-/// Shows the upstream node in this node's status until it is dropped.
+/// Shows the upstream node and the state of its stream to the rest of this node until it is dropped.
 struct UpstreamStatus<'a>(&'a Context);
 
 impl<'a> UpstreamStatus<'a> {
-    fn publish(context: &'a Context, upstream: &str) -> Self {
+    fn publish(context: &'a Context, upstream: &str, stream: &Stream) -> Self {
+        *context.topology.upstream.transit_check.lock() = Some(Box::new(stream.watch_transit()));
         let mut diagnostics = context.local.diagnostics.lock();
         (diagnostics.upstream, diagnostics.stream_problem) = (Some(upstream.to_owned()), None);
         Self(context)
@@ -45,6 +46,7 @@ impl<'a> UpstreamStatus<'a> {
 impl Drop for UpstreamStatus<'_> {
     fn drop(&mut self) {
         self.0.local.diagnostics.lock().upstream = None;
+        *self.0.topology.upstream.transit_check.lock() = None;
     }
 }
 
@@ -61,9 +63,8 @@ async fn receive_entries(
         _ = context.topology.upstream.wait_for_other_address(Some(upstream)) => return Ok(()),
     };
     context.handle_event(Event::StreamAccepted(nonce));
-    let _status = UpstreamStatus::publish(context, upstream);
+    let _status = UpstreamStatus::publish(context, upstream, &stream);
     let mut reassignment = pin!(wait_for_reachable_successor(context, upstream));
-    let is_in_transit = stream.watch_transit();
     loop {
         let mut batch = pin!(stream.receive_batch(context));
         tokio::select! {
@@ -71,7 +72,7 @@ async fn receive_entries(
             () = &mut reassignment => {
                 // A batch can be one record that takes minutes, and would start over after each move.
                 // After an error, the next upstream node sends whatever this one did not.
-                if is_in_transit() {
+                if context.topology.upstream.is_in_transit() {
                     let _ = batch.await;
                 }
                 return Ok(());

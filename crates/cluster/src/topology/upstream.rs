@@ -12,6 +12,8 @@ pub(crate) struct UpstreamAssignment {
     is_requested: AtomicBool,
     assignment: watch::Sender<Option<Assignment>>,
     failed_address: Mutex<Option<NodeAddress>>,
+    /// The latest result of `Stream::watch_transit`, while that stream is open.
+    pub transit_check: Mutex<Option<Box<dyn Fn() -> bool + Send>>>,
     /// Notified when the next poll should not wait for its interval.
     pub(super) poll_request: Notify,
 }
@@ -31,6 +33,10 @@ impl UpstreamAssignment {
         self.is_requested.store(true, SeqCst);
         self.poll_request.notify_one();
         UpstreamRequest(self)
+    }
+
+    pub fn is_in_transit(&self) -> bool {
+        (self.transit_check.lock().as_ref()).is_some_and(|is_in_transit| is_in_transit())
     }
 
     pub fn request_poll(&self) {

@@ -71,6 +71,10 @@ impl TransferHost for Host {
         self.nodes.lock().clone()
     }
 
+    fn is_stream_in_transit(&self) -> bool {
+        false
+    }
+
     fn get_stream_lag(&self) -> Duration {
         (self.catch_up_time.lock()).saturating_duration_since(Instant::now())
     }
