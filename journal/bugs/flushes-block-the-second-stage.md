@@ -7,4 +7,4 @@ writes thousands of scattered slots. The chunks of all connections also took tur
 
 **Fix.** Both lock only the pages that they write (`vectors/src/range_lock.rs`).
 
-**Test.** `install_vectors_while_a_flush_waits_for_the_log` in `crates/vectors/src/install.rs`.
+**Test.** `install_a_chunk_during_a_flush_of_other_slots` in `crates/vectors/tests/absent_slots.rs`.

@@ -252,40 +252,6 @@ mod tests {
     }
 
     #[test]
-    fn install_vectors_while_a_flush_waits_for_the_log() {
-        let directory = tempfile::TempDir::new().unwrap();
-        let (entry_sender, entries) = std::sync::mpsc::channel();
-        let log_lock = std::sync::Arc::new(parking_lot::Mutex::new(()));
-        let barrier_lock = log_lock.clone();
-        let config = StorageConfig::Disk {
-            directory: directory.path().to_owned(),
-            write_barrier: WriteBarrier::new(move || {
-                let _ = entry_sender.send(());
-                drop(barrier_lock.try_lock_for(Duration::from_secs(30)));
-                Ok(())
-            }),
-            min_vector_bytes: 0,
-        };
-        let (old_vector, new_vector) = ([1; 512], [2; 512]);
-        let table = VectorTable::new(&config, TableId(1), old_vector.len());
-        let Rows::Disk(rows) = &table.rows else {
-            unreachable!("the table is on disk");
-        };
-        table.import_fingerprints(SlotIndex(0), &[table.compute_fingerprint(&old_vector); 2]);
-        let log_guard = log_lock.lock();
-        table.write_vector(SlotIndex(1), &new_vector).unwrap();
-        entries.recv().unwrap();
-        let (chunk, buffer) = (old_vector.repeat(2), &mut AlignedBuffer::default());
-        let start_time = std::time::Instant::now();
-        (table.install_vectors(SlotIndex(0), &chunk, buffer)).unwrap();
-        assert!(start_time.elapsed() < Duration::from_secs(25));
-        drop(log_guard);
-        rows.buffer.save_vectors(2).unwrap();
-        assert_eq!(table.read_vector(SlotIndex(0), buffer).unwrap(), old_vector);
-        assert_eq!(table.read_vector(SlotIndex(1), buffer).unwrap(), new_vector);
-    }
-
-    #[test]
     fn confirm_no_read_that_overlaps_a_write_of_its_slot() {
         let vectors = [[1; 16 << 10], [2; 16 << 10]];
         let table = VectorTable::new(&StorageConfig::Memory, TableId(1), vectors[0].len());

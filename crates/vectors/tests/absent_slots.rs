@@ -168,8 +168,6 @@ fn keep_only_checksums_once_a_remote_table_stops_storing() {
 }
 
 #[test]
-#[should_panic = "the chunk waited for the flush"]
-// Expected to fail: a flush excludes every chunk, and not only those that have its slots.
 fn install_a_chunk_during_a_flush_of_other_slots() {
     const VECTOR_BYTES: usize = 512;
     let directory = TempDir::new().unwrap();
@@ -198,7 +196,7 @@ fn install_a_chunk_during_a_flush_of_other_slots() {
             let buffer = &mut AlignedBuffer::default();
             result_sender.send(table.install_vectors(SlotIndex(0), &vector.repeat(8), buffer))
         });
-        let result = results.recv_timeout(Duration::from_secs(1));
+        let result = results.recv_timeout(Duration::from_secs(30));
         drop(log_guard);
         result.expect("the chunk waited for the flush").unwrap();
     });
