@@ -39,6 +39,7 @@ pub struct Target {
     pub leadership_nonce: u64,
     pub position: Position,
     pub has_all_vectors: bool,
+    /// Zero on a voter whose writes need all of its cores. It then runs reads on one event loop.
     pub thread_count: u32,
     /// The search work that it is offered, divided by its cores.
     pub utilization: f32,

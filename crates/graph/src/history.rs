@@ -11,11 +11,10 @@ use crate::codes::CodeTable;
 use crate::delta::Delta;
 use crate::fine::ReplacedSlots;
 use crate::graph::View;
-use crate::old_links::{OldLinkRange, OldLinks};
+use crate::old_links::{MergedLinks, OldLinkRange, OldLinks};
 use crate::rows::{Edit, FREE, LIVE, STATE_COLUMN};
 use crate::{Graph, SlotCounts};
 use hashbrown::HashMap;
-use smallvec::SmallVec;
 use std::cell::{RefCell, RefMut};
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -25,8 +24,8 @@ use vecgraft_distance::CodeLine;
 use vecgraft_memory::reply_budget::run_unmetered;
 use vecgraft_model::SlotIndex;
 
-/// Merging one link of a step takes about as long as this many lookups in it.
-const LOOKUPS_PER_MERGED_LINK: usize = 8;
+/// One lookup in a step takes about as long as merging this many of its links.
+const MERGED_LINKS_PER_LOOKUP: usize = 4;
 
 static REPLACED_LINK_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -266,7 +265,7 @@ struct ReplacedValues {
     codes: HashMap<u32, (usize, usize)>,
     /// The columns and words of the first `merged_count` steps. The later steps are searched one by
     /// one, until that has cost as much as merging them.
-    links: HashMap<u32, SmallVec<[(u8, u32); 4]>>,
+    links: MergedLinks,
     merged_count: usize,
     lookup_count: usize,
 }
@@ -276,14 +275,9 @@ impl ReplacedValues {
         self.lookup_count += self.versions.len() - self.merged_count;
         while let Some(step) = (self.versions.get(self.merged_count)).and_then(|v| v.get_step())
             && let Some(lookup_count) = (self.lookup_count)
-                .checked_sub(step.old_links.get_link_count() * LOOKUPS_PER_MERGED_LINK)
+                .checked_sub(step.old_links.get_link_count() / MERGED_LINKS_PER_LOOKUP)
         {
-            for link in step.old_links.list_links() {
-                let row = self.links.entry(link.node).or_default();
-                if row.iter().all(|&(column, _)| column != link.column) {
-                    row.push((link.column, link.value));
-                }
-            }
+            self.links.add_links(&step.old_links);
             (self.merged_count, self.lookup_count) = (self.merged_count + 1, lookup_count);
         }
     }
@@ -414,9 +408,7 @@ impl PinnedGraph {
         for step in versions.filter_map(|version| version.get_step()) {
             step.old_links.restore_words(node, words);
         }
-        for &(column, value) in replaced.links.get(&node).into_iter().flatten() {
-            words[usize::from(column)] = value;
-        }
+        replaced.links.restore_words(node, words);
     }
 
     /// Returns the codes of `nodes` at the version, concatenated, unless `codes` still had them all

@@ -98,14 +98,6 @@ pub trait Requester: Send {
 
     fn get_newest_arrival_time(&self) -> Instant;
 
-    /// Returns the size of the input that was read and follows the current request.
-    fn get_backlog_bytes(&self) -> usize;
-
-    /// Returns whether the client has closed its side of the connection, perhaps after a timeout.
-    fn has_input_ended(&self) -> bool {
-        false
-    }
-
     /// Returns the position of the connection's last acknowledged write.
     fn get_written_position(&self) -> Position;
 

@@ -10,7 +10,7 @@ use vecgraft_graph::GraphVersion;
 /// The entries of a changed document in a read's maps, and the evaluation of its filter.
 const DOCUMENT_NS: u64 = 1000;
 /// The lookups of a replaced link, and its merge.
-const LINK_NS: u64 = 100;
+const LINK_NS: u64 = 10;
 
 static CHANGE_COUNT: AtomicU64 = AtomicU64::new(0);
 

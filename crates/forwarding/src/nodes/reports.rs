@@ -31,6 +31,7 @@ pub struct NodeReport {
     /// False while it shuts down, or lags by more than an explicit `--ready-max-lag-ms`.
     #[n(4)]
     pub accepts_reads: bool,
+    /// The event loops that it offers to the reads of links.
     #[n(5)]
     pub thread_count: u32,
     #[n(6)]
@@ -66,7 +67,7 @@ impl NodeReport {
             leadership_nonce: self.lineage.get_latest_nonce()?,
             position: self.position,
             has_all_vectors: self.status.has_all_vectors(),
-            thread_count: self.thread_count.max(1),
+            thread_count: self.thread_count,
             utilization: self.utilization,
             queue_delay: self.queue_delay,
         })

@@ -262,7 +262,7 @@ impl SharedState {
         silence.record_input();
         for (batch_id, reply) in replies {
             state.estimator.record_position(reply.position);
-            state.estimator.record_queue_delay(reply.queue_delay, now);
+            let queue_delay = reply.queue_delay;
             if reply.lacks_holder() {
                 state.estimator.record_missing_holder(now);
             }
@@ -276,6 +276,7 @@ impl SharedState {
                 state.replies.insert(batch_id, reply);
                 waker.wake();
             }
+            state.estimator.record_queue_delay(queue_delay, now);
         }
     }
 

@@ -3,7 +3,7 @@
 use super::link::{Attempt, AttemptState, ReadLink};
 use super::messages::{BatchEnd, BatchReply, ReadBatch};
 use super::retry::{PROHIBITIVE_COST, RetryPolicy};
-use super::selection::{CostEstimator, select_cheapest};
+use super::selection::{CostEstimator, ReadCost, select_cheapest};
 use crate::{ConnectionPositions, NodeIdentity, Routes};
 use hashbrown::HashMap;
 use parking_lot::Mutex;
@@ -90,16 +90,23 @@ impl LinkPool {
             || (self.links.lock().iter()).any(|link| link.is_open_and_silent())
     }
 
-    /// Returns how long a search would wait on the node with the shortest queue.
+    /// Returns how long a search would wait on the node with the shortest queue. A busy voter counts
+    /// only if all nodes are.
     pub fn estimate_queue_delay(&self) -> Duration {
-        let (now, mut min_delay) = (Instant::now(), None::<Duration>);
+        let (now, mut min_delay) = (Instant::now(), None);
         for link in self.links.lock().iter() {
-            match link.inspect_estimator(|estimator| estimator.get_min_queue_delay(now)) {
-                Some(Duration::ZERO) => return Duration::ZERO,
+            let estimate_delay = |estimator: &CostEstimator| {
+                (
+                    estimator.get_busy_voter_cost(),
+                    estimator.estimate_queue_delay(now),
+                )
+            };
+            match link.inspect_estimator(estimate_delay) {
+                Some((Duration::ZERO, Duration::ZERO)) => return Duration::ZERO,
                 delay => min_delay = min_delay.into_iter().chain(delay).min(),
             }
         }
-        min_delay.unwrap_or_default()
+        min_delay.unwrap_or_default().1
     }
 
     /// Returns the cheapest link among those on which a search would wait less than `max_wait`.
@@ -119,7 +126,7 @@ impl LinkPool {
 
     fn select_link(
         &self,
-        get_cost: impl Fn(&CostEstimator) -> Option<f32>,
+        get_cost: impl Fn(&CostEstimator) -> Option<ReadCost>,
         excluded_nodes: &[NodeIdentity],
     ) -> Option<Arc<ReadLink>> {
         let links = self.links.lock();
@@ -156,9 +163,15 @@ impl LinkPool {
                     * u32::from(estimator.may_lack_position(min_position))
                     * (1 + u32::from(lagging_node == Some(estimator.target.identity)));
                 let holder_cost = 2 * PROHIBITIVE_COST * u32::from(estimator.lacks_holder(now));
-                let added_cost = (behind_cost + holder_cost).as_secs_f32();
-                (estimator.target.has_all_vectors || !policy.needs_all_vectors)
-                    .then(|| estimator.estimate_cost(min_position, now) + added_cost)
+                // Once a node has lacked the position, a busy voter may be the only one that has it.
+                let voter_cost =
+                    estimator.get_busy_voter_cost() * u32::from(policy.behind_cost.is_zero());
+                let added_cost = behind_cost + holder_cost + voter_cost;
+                (estimator.target.has_all_vectors || !policy.needs_all_vectors).then(|| {
+                    estimator
+                        .estimate_cost(min_position, now)
+                        .add_wait(added_cost)
+                })
             };
             batch.routing_wait = now - start_time;
             let remaining_time = (batch.reads[0].timeout).map_or(Duration::MAX, |timeout| {

@@ -1,22 +1,27 @@
-//! Estimates what a read would cost on a node, from its latency and its reads in flight. No I/O.
+//! Estimates what a read would cost on a node, and selects one. No I/O.
 //!
-//! Both are measured by the sender, because a node that is stalled reports an empty queue.
+//! The sender measures the latency and its reads in flight, because a node that is stalled reports an empty queue.
 
 use crate::Target;
 use crate::link::CLOSE_TIMEOUT;
 use std::time::{Duration, Instant};
 use vecgraft_model::{NodeRole, Position};
 
-/// Added to a voter's cost, so that it gets reads only once the read replicas have queues.
+/// A voter gets a read only if that would wait this much longer on every read replica.
 const FOLLOWER_COST: Duration = Duration::from_millis(3);
 const PRIMARY_COST: Duration = Duration::from_millis(6);
-/// The weight of a new sample in a moving average.
-const SAMPLE_WEIGHT: f32 = 0.2;
+/// The same for a voter whose writes need all of its cores. An overload is refused at far shorter waits.
+const BUSY_VOTER_COST: Duration = Duration::from_secs(1);
+/// An average follows at most about this many samples. Searches differ a thousandfold in their cost, so with
+/// fewer it would tell more of the last searches than of the node.
+const MAX_SAMPLE_COUNT: f32 = 32.0;
+/// An average includes a sample of zero with this weight, which does not decay.
+const ZERO_SAMPLE_WEIGHT: f32 = 0.1;
 /// A sample counts as at most this multiple of the average, plus `MIN_SAMPLE_LIMIT`. One costly read
 /// then does not divert the traffic from its node.
 const MAX_SAMPLE_RATIO: f32 = 4.0;
 const MIN_SAMPLE_LIMIT: Duration = Duration::from_millis(2);
-/// An average halves in this time without a sample, so that a node that was slow is tried again.
+/// The weight of a sample halves in this time, so that a node that was slow is tried again.
 const HALF_LIFE: Duration = Duration::from_millis(100);
 /// No read is faster. It makes the reads in flight count on a node without recent samples.
 const MIN_LATENCY: Duration = Duration::from_micros(100);
@@ -29,24 +34,51 @@ const ROUND_TRIP_HALF_LIFE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy)]
 struct DecayingAverage {
-    seconds: f32,
+    mean_seconds: f32,
+    /// That of all samples at `update_time`.
+    weight: f32,
     update_time: Instant,
 }
 
 impl DecayingAverage {
-    fn get_decayed_seconds(self, now: Instant) -> f32 {
+    fn get_seconds(self) -> f32 {
+        self.mean_seconds * self.weight / (self.weight + ZERO_SAMPLE_WEIGHT)
+    }
+
+    fn apply_decay(self, now: Instant) -> Self {
         let age = now.saturating_duration_since(self.update_time);
-        self.seconds * (-age.div_duration_f32(HALF_LIFE)).exp2()
+        Self {
+            weight: self.weight * (-age.div_duration_f32(HALF_LIFE)).exp2(),
+            update_time: now,
+            ..self
+        }
     }
 
-    fn apply_decay(&mut self, now: Instant) {
-        (self.seconds, self.update_time) = (self.get_decayed_seconds(now), now);
+    fn add_sample(&mut self, sample_seconds: f32, now: Instant) {
+        *self = self.apply_decay(now);
+        let limit = MAX_SAMPLE_RATIO * self.mean_seconds + MIN_SAMPLE_LIMIT.as_secs_f32();
+        self.weight = (self.weight + 1.0).min(MAX_SAMPLE_COUNT);
+        self.mean_seconds += (sample_seconds.min(limit) - self.mean_seconds) / self.weight;
     }
+}
 
-    fn add_sample(&mut self, sample: Duration, now: Instant) {
-        let limit = MAX_SAMPLE_RATIO * self.seconds + MIN_SAMPLE_LIMIT.as_secs_f32();
-        self.seconds += SAMPLE_WEIGHT * (sample.as_secs_f32().min(limit) - self.seconds);
-        self.update_time = now;
+/// In seconds.
+#[derive(Clone, Copy)]
+pub(super) struct ReadCost {
+    role: NodeRole,
+    /// About the expected latency. It ranks the nodes of one role.
+    total: f32,
+    /// The part of the latency in which the read does not run, plus the cost of the role. It ranks the roles.
+    wait: f32,
+}
+
+impl ReadCost {
+    pub fn add_wait(self, wait: Duration) -> Self {
+        Self {
+            total: self.total + wait.as_secs_f32(),
+            wait: self.wait + wait.as_secs_f32(),
+            ..self
+        }
     }
 }
 
@@ -55,12 +87,14 @@ pub(super) struct CostEstimator {
     in_flight_read_count: usize,
     /// When a batch last ended, or was sent with none in flight.
     progress_time: Instant,
-    /// For each read of a batch, without the wait for a position.
+    /// For each read of a batch, without the waits for a position and for this sender's earlier reads.
     latency: DecayingAverage,
     /// Of the batches that needed a position which the node was not known to have.
     position_wait: DecayingAverage,
     /// When the node reported `target.queue_delay`.
     queue_delay_time: Instant,
+    /// The `in_flight_read_count` at that time.
+    queue_delay_read_count: usize,
     /// The least that a handshake or a batch has taken.
     round_trip: Duration,
     /// When the last of those ended.
@@ -82,13 +116,16 @@ pub fn get_role_cost(role: NodeRole) -> Duration {
 pub(super) struct SentBatch {
     pub send_time: Instant,
     read_count: usize,
+    /// The earlier reads in flight, for each event loop of the node.
+    queue_length: f32,
     may_wait: bool,
 }
 
 impl CostEstimator {
     pub fn new(target: Target, now: Instant) -> Self {
         let average = DecayingAverage {
-            seconds: 0.0,
+            mean_seconds: 0.0,
+            weight: 0.0,
             update_time: now,
         };
         Self {
@@ -98,6 +135,7 @@ impl CostEstimator {
             latency: average,
             position_wait: average,
             queue_delay_time: now,
+            queue_delay_read_count: 0,
             round_trip: CLOSE_TIMEOUT,
             round_trip_time: now,
             holder_retry_time: None,
@@ -108,16 +146,36 @@ impl CostEstimator {
         let position = self.target.position;
         self.target.clone_from(target);
         self.record_position(position);
-        self.queue_delay_time = now;
+        self.record_queue_delay(target.queue_delay, now);
     }
 
     pub fn record_queue_delay(&mut self, queue_delay: Duration, now: Instant) {
         (self.target.queue_delay, self.queue_delay_time) = (queue_delay, now);
+        self.queue_delay_read_count = self.in_flight_read_count;
     }
 
-    /// Returns the part of the reported queue that the node cannot have worked off yet.
-    pub fn get_min_queue_delay(&self, now: Instant) -> Duration {
-        (self.target.queue_delay).saturating_sub(now - self.queue_delay_time)
+    /// Returns the reported queue, which is taken to grow and shrink with this sender's reads in flight.
+    pub fn estimate_queue_delay(&self, now: Instant) -> Duration {
+        let ratio =
+            (self.in_flight_read_count + 1) as f32 / (self.queue_delay_read_count + 1) as f32;
+        let drained_time =
+            (now - self.queue_delay_time) * u32::from(self.in_flight_read_count == 0);
+        (self.target.queue_delay.mul_f32(ratio)).saturating_sub(drained_time)
+    }
+
+    /// Returns the cost that keeps reads off a voter whose writes need all of its cores.
+    pub fn get_busy_voter_cost(&self) -> Duration {
+        BUSY_VOTER_COST * u32::from(self.target.thread_count == 0)
+    }
+
+    fn get_queue_length(&self) -> f32 {
+        self.in_flight_read_count as f32 / self.target.thread_count.max(1) as f32
+    }
+
+    /// Without the decay, one slow handshake would exclude the node for good.
+    fn estimate_round_trip(&self, now: Instant) -> Duration {
+        let age = now - self.round_trip_time;
+        (self.round_trip).mul_f32((-age.div_duration_f32(ROUND_TRIP_HALF_LIFE)).exp2())
     }
 
     pub fn record_round_trip(&mut self, round_trip: Duration, now: Instant) {
@@ -135,15 +193,12 @@ impl CostEstimator {
         // Most reads in flight to a node with spare capacity have been answered, and wait for this sender.
         let queue_length = match self.target.utilization < SPARE_UTILIZATION {
             true => 0,
-            false => self.in_flight_read_count as u32 / self.target.thread_count,
+            false => self.get_queue_length() as u32,
         };
-        // Without the decay, one slow handshake would exclude the node for good.
-        let round_trip_weight =
-            (-(now - self.round_trip_time).div_duration_f32(ROUND_TRIP_HALF_LIFE)).exp2();
         (REPORTED_WAIT_FACTOR * reported_wait)
             .max(search_time * queue_length)
-            .saturating_add(self.round_trip.mul_f32(round_trip_weight))
-            .saturating_add(get_role_cost(self.target.role))
+            .saturating_add(self.estimate_round_trip(now))
+            .saturating_add(get_role_cost(self.target.role) + self.get_busy_voter_cost())
     }
 
     pub fn record_missing_holder(&mut self, now: Instant) {
@@ -163,22 +218,28 @@ impl CostEstimator {
         self.target.position < min_position && self.target.role != NodeRole::Primary
     }
 
-    /// Returns the cost in seconds. It is about the expected latency while the node has no queue.
-    pub fn estimate_cost(&self, min_position: Position, now: Instant) -> f32 {
-        let latency = match self.in_flight_read_count {
-            0 => self.latency.get_decayed_seconds(now),
+    pub fn estimate_cost(&self, min_position: Position, now: Instant) -> ReadCost {
+        let queue_length = self.get_queue_length();
+        let latency = match queue_length {
+            0.0 => self.latency.apply_decay(now).get_seconds(),
             // A few long reads leave the node's other cores free.
-            count if count <= self.target.thread_count as usize => self.latency.seconds,
-            _ => (self.latency.seconds).max((now - self.progress_time).as_secs_f32()),
+            ..=1.0 => self.latency.get_seconds(),
+            _ => (self.latency.get_seconds()).max((now - self.progress_time).as_secs_f32()),
         };
-        let queue_length = self.in_flight_read_count as f32 / self.target.thread_count as f32;
+        let latency = latency.max(MIN_LATENCY.as_secs_f32());
         let position_wait = match self.may_lack_position(min_position) {
-            true => self.position_wait.get_decayed_seconds(now),
+            true => self.position_wait.apply_decay(now).get_seconds(),
             false => 0.0,
         };
-        latency.max(MIN_LATENCY.as_secs_f32()) * (1.0 + queue_length)
-            + get_role_cost(self.target.role).as_secs_f32()
-            + position_wait
+        let queue_delay = self.estimate_queue_delay(now).as_secs_f32();
+        let fixed_wait = self.estimate_round_trip(now) + get_role_cost(self.target.role);
+        ReadCost {
+            role: self.target.role,
+            total: latency * (1.0 + queue_length) + queue_delay + position_wait,
+            wait: queue_delay.max(latency * (queue_length - 1.0))
+                + position_wait
+                + fixed_wait.as_secs_f32(),
+        }
     }
 
     pub fn start_batch(
@@ -189,13 +250,14 @@ impl CostEstimator {
     ) -> SentBatch {
         if self.in_flight_read_count == 0 {
             self.progress_time = now;
-            self.latency.apply_decay(now);
-            self.position_wait.apply_decay(now);
+            self.latency = self.latency.apply_decay(now);
         }
+        let queue_length = self.get_queue_length();
         self.in_flight_read_count += read_count;
         SentBatch {
             send_time: now,
             read_count,
+            queue_length,
             may_wait: self.may_lack_position(min_position),
         }
     }
@@ -211,22 +273,34 @@ impl CostEstimator {
         self.in_flight_read_count -= batch.read_count;
         self.progress_time = now;
         let latency = (now - batch.send_time).saturating_sub(position_wait);
-        (self.latency).add_sample(latency / answered_count.max(1) as u32, now);
+        let read_count = (answered_count as f32).max(1.0) * batch.queue_length.max(1.0);
+        (self.latency).add_sample(latency.as_secs_f32() / read_count, now);
         if batch.may_wait {
-            self.position_wait.add_sample(position_wait, now);
+            self.position_wait
+                .add_sample(position_wait.as_secs_f32(), now);
         }
     }
 }
 
-/// Returns the item with the least cost. Each cost is multiplied by a random factor of 1 to 1.25, so
-/// that senders with equal estimates do not all choose one node.
+/// Returns the item with the least total cost in the role with the least wait. Each total is multiplied by a
+/// random factor of 1 to 1.1, so that senders with equal estimates do not all choose one node.
 pub(super) fn select_cheapest<Item>(
-    costs: impl Iterator<Item = (Item, f32)>,
+    costs: impl Iterator<Item = (Item, ReadCost)>,
     random: &mut impl rand::RngExt,
 ) -> Option<Item> {
-    let randomized = costs.map(|(item, cost)| (item, cost * random.random_range(1.0..1.25_f32)));
-    let cheapest = randomized.min_by(|left, right| left.1.total_cmp(&right.1));
-    cheapest.map(|(item, _)| item)
+    let mut roles = [(); 3].map(|()| (None, f32::INFINITY, f32::INFINITY));
+    for (item, cost) in costs {
+        let (cheapest_item, min_total, min_wait) = &mut roles[cost.role as usize];
+        let total = cost.total * random.random_range(1.0..1.1_f32);
+        if total < *min_total {
+            (*cheapest_item, *min_total) = (Some(item), total);
+        }
+        *min_wait = cost.wait.min(*min_wait);
+    }
+    (roles
+        .into_iter()
+        .min_by(|left, right| left.2.total_cmp(&right.2)))?
+    .0
 }
 
 #[cfg(test)]
@@ -243,9 +317,20 @@ mod tests {
     /// A role, a thread count, and a factor on `SEARCH_TIME`.
     type NodeModel = (NodeRole, u32, u32);
 
+    /// Factors on `SEARCH_TIME`, which are equally frequent.
+    const EQUAL_COSTS: &[f32] = &[1.0];
+    /// 1 ms and 15 ms.
+    const MIXED_COSTS: &[f32] = &[5.0, 5.0, 5.0, 5.0, 75.0];
+
     /// Sends searches at `load` times the capacity of one thread, from senders that know nothing of
     /// each other. Returns each node's share, and the 99th percentile of the latency.
-    fn simulate_fleet(nodes: &[NodeModel], load: f32, seed: u64) -> (Vec<f32>, Duration) {
+    fn simulate_fleet(
+        nodes: &[NodeModel],
+        costs: &[f32],
+        load: f32,
+        seed: u64,
+    ) -> (Vec<f32>, Duration) {
+        let rate = load * costs.len() as f32 / costs.iter().sum::<f32>();
         let (mut random, mut now) = (SmallRng::seed_from_u64(seed), Instant::now());
         let create_estimator = |&(role, thread_count, _): &NodeModel| {
             let target = Target {
@@ -253,26 +338,35 @@ mod tests {
                 thread_count,
                 ..Target::default()
             };
-            CostEstimator::new(target, now)
+            let mut estimator = CostEstimator::new(target, now);
+            estimator.record_round_trip(Duration::ZERO, now);
+            estimator
         };
         let mut senders =
             [(); SENDER_COUNT].map(|()| Vec::from_iter(nodes.iter().map(create_estimator)));
-        let mut idle_times = Vec::from_iter(nodes.iter().map(|node| vec![now; node.1 as usize]));
+        let mut idle_times =
+            Vec::from_iter(nodes.iter().map(|node| vec![now; node.1.max(1) as usize]));
         let mut replies = BTreeMap::<(Instant, usize), (usize, usize, SentBatch)>::new();
         let (mut shares, mut latencies) = (vec![0.0; nodes.len()], Vec::new());
         for search_index in 0..SEARCH_COUNT {
-            now += SEARCH_TIME.mul_f32(-random.random_range(1e-6..1.0_f32).ln() / load);
+            now += SEARCH_TIME.mul_f32(-random.random_range(1e-6..1.0_f32).ln() / rate);
             while let Some(entry) = replies.first_entry().filter(|entry| entry.key().0 <= now) {
                 let ((time, _), (sender_index, node_index, batch)) = entry.remove_entry();
-                senders[sender_index][node_index].finish_batch(batch, 1, Duration::ZERO, time);
+                let estimator = &mut senders[sender_index][node_index];
+                estimator.finish_batch(batch, 1, Duration::ZERO, time);
+                let idle_time = *idle_times[node_index].iter().min().unwrap();
+                estimator.record_queue_delay(idle_time - time, time);
             }
             let sender_index = random.random_range(0..SENDER_COUNT);
             let estimators = &mut senders[sender_index];
-            let costs = (estimators.iter()).map(|node| node.estimate_cost(Position(0), now));
-            let node_index = select_cheapest(costs.enumerate(), &mut random).unwrap();
+            let read_costs = (estimators.iter()).map(|node| {
+                (node.estimate_cost(Position(0), now)).add_wait(node.get_busy_voter_cost())
+            });
+            let node_index = select_cheapest(read_costs.enumerate(), &mut random).unwrap();
+            let search_time = SEARCH_TIME.mul_f32(costs[random.random_range(0..costs.len())]);
             let batch = estimators[node_index].start_batch(1, Position(0), now);
             let idle_time = idle_times[node_index].iter_mut().min().unwrap();
-            *idle_time = now.max(*idle_time) + SEARCH_TIME * nodes[node_index].2;
+            *idle_time = now.max(*idle_time) + search_time * nodes[node_index].2;
             replies.insert(
                 (*idle_time, search_index),
                 (sender_index, node_index, batch),
@@ -288,7 +382,7 @@ mod tests {
     fn use_nine_tenths_of_replicas_of_unequal_size() {
         let nodes = [1, 1, 2, 4, 16].map(|thread_count| (NodeRole::ReadReplica, thread_count, 1));
         for seed in 0..8 {
-            let (_, latency) = simulate_fleet(&nodes, 0.9 * 24.0, seed);
+            let (_, latency) = simulate_fleet(&nodes, EQUAL_COSTS, 0.9 * 24.0, seed);
             assert!(latency < 15 * SEARCH_TIME, "seed {seed}: {latency:?}");
         }
     }
@@ -297,7 +391,7 @@ mod tests {
     fn avoid_a_replica_that_is_ten_times_slower() {
         let nodes = [1, 1, 1, 10].map(|factor| (NodeRole::ReadReplica, 2, factor));
         for seed in 0..8 {
-            let (shares, latency) = simulate_fleet(&nodes, 0.7 * 8.0, seed);
+            let (shares, latency) = simulate_fleet(&nodes, EQUAL_COSTS, 0.7 * 8.0, seed);
             assert!(shares[3] < 0.04, "seed {seed}: {shares:?}");
             assert!(latency < 50 * SEARCH_TIME, "seed {seed}: {latency:?}");
         }
@@ -308,17 +402,62 @@ mod tests {
         let roles = [NodeRole::ReadReplica, NodeRole::Voter, NodeRole::Primary];
         let nodes = roles.map(|role| (role, 2, 1));
         for seed in 0..8 {
-            let (shares, _) = simulate_fleet(&nodes, 1.0, seed);
+            let (shares, _) = simulate_fleet(&nodes, EQUAL_COSTS, 1.0, seed);
             assert!(shares[0] > 0.99, "seed {seed}: {shares:?}");
-            let (shares, _) = simulate_fleet(&nodes, 3.0, seed);
+            let (shares, _) = simulate_fleet(&nodes, EQUAL_COSTS, 3.0, seed);
             assert!(
                 shares[1] > 0.3 && shares[2] < 0.02,
                 "seed {seed}: {shares:?}"
             );
-            let (shares, latency) = simulate_fleet(&nodes, 5.0, seed);
+            let (shares, latency) = simulate_fleet(&nodes, EQUAL_COSTS, 5.0, seed);
             assert!(shares[2] > 0.15, "seed {seed}: {shares:?}");
             assert!(latency < 50 * SEARCH_TIME, "seed {seed}: {latency:?}");
         }
+    }
+
+    #[test]
+    fn keep_searches_of_mixed_costs_off_the_primary_while_replicas_are_half_idle() {
+        let roles = [
+            NodeRole::ReadReplica,
+            NodeRole::ReadReplica,
+            NodeRole::Primary,
+        ];
+        for seed in 0..4 {
+            let (shares, _) =
+                simulate_fleet(&roles.map(|role| (role, 2, 1)), MIXED_COSTS, 1.8, seed);
+            assert!(shares[2] < 0.05, "seed {seed}: {shares:?}");
+        }
+    }
+
+    #[test]
+    fn send_a_voter_without_spare_cores_no_search_unless_it_is_the_only_node() {
+        let nodes = [(NodeRole::Primary, 0, 1), (NodeRole::ReadReplica, 4, 1)];
+        assert_eq!(simulate_fleet(&nodes, MIXED_COSTS, 3.7, 0).0[0], 0.0);
+        assert!(simulate_fleet(&nodes[..1], MIXED_COSTS, 0.5, 0).0[0] > 0.99);
+    }
+
+    #[test]
+    fn keep_queues_short_on_twelve_unequal_replicas_with_searches_of_mixed_costs() {
+        let factors = [1, 1, 1, 1, 1, 1, 1, 1, 2, 2, 2, 4];
+        let nodes = factors.map(|factor| (NodeRole::ReadReplica, 8, factor));
+        for seed in 0..4 {
+            let (_, latency) = simulate_fleet(&nodes, MIXED_COSTS, 0.9 * 78.0, seed);
+            assert!(
+                latency < Duration::from_millis(45),
+                "seed {seed}: {latency:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn expect_no_queue_once_the_reads_in_it_are_withdrawn() {
+        let (now, queue_delay) = (Instant::now(), Duration::from_millis(400));
+        let mut estimator = CostEstimator::new(Target::default(), now);
+        let batch = estimator.start_batch(399, Position(0), now);
+        estimator.record_queue_delay(queue_delay, now);
+        assert_eq!(estimator.estimate_queue_delay(now).as_millis() / 100, 4);
+        estimator.finish_batch(batch, 0, Duration::ZERO, now);
+        assert!(estimator.estimate_queue_delay(now) < queue_delay / 100);
     }
 
     #[test]
@@ -366,8 +505,10 @@ mod tests {
             let batch = estimator.start_batch(1, Position(6), start_time);
             estimator.finish_batch(batch, 0, wait, start_time + wait);
         }
-        assert!(estimator.estimate_cost(Position(5), start_time + wait) < 0.001);
-        assert!(estimator.estimate_cost(Position(6), start_time + wait) > 0.005);
-        assert!(estimator.estimate_cost(Position(6), start_time + 10 * HALF_LIFE) < 0.001);
+        let get_total =
+            |position, age| (estimator.estimate_cost(Position(position), start_time + age)).total;
+        assert!(get_total(5, wait) < 0.001);
+        assert!(get_total(6, wait) > 0.005);
+        assert!(get_total(6, 15 * HALF_LIFE) < 0.001);
     }
 }

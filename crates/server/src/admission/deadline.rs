@@ -46,6 +46,10 @@ impl Deadline {
         self
     }
 
+    pub fn is_limited(&self) -> bool {
+        !matches!(self.limit, Limit::Unlimited)
+    }
+
     pub fn compute_wait(&self, turn_time: Instant) -> Duration {
         turn_time - self.start_time
     }

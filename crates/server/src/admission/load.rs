@@ -1,6 +1,6 @@
 //! Samples the load and the backlog, off the request path.
 
-use super::overload::{OverloadDetector, SAMPLE_INTERVAL};
+use super::overload::{BacklogSample, OverloadDetector, SAMPLE_INTERVAL};
 use super::ticket::{Admission, ReadLoad};
 use std::time::{Duration, Instant};
 use tokio::time::sleep;
@@ -33,21 +33,26 @@ pub async fn sample_load(admission: &Admission, read_work: impl Fn() -> ClientWo
         sleep(SAMPLE_INTERVAL).await;
         let (old_time, old_work, old_refused_count) = std::mem::replace(&mut totals, read_totals());
         let (time, work, refused_count) = totals;
+        let answered_count = work.answered_search_count - old_work.answered_search_count;
+        let refusal_ratio =
+            (refused_count - old_refused_count) as f32 / answered_count.max(1) as f32;
         load.utilization = compute_utilization(
             (work.busy_time - old_work.busy_time).div_duration_f32(time - old_time),
-            work.answered_search_count - old_work.answered_search_count,
-            refused_count - old_refused_count,
+            refusal_ratio,
         );
         load.smoothed_utilization +=
             (load.utilization - load.smoothed_utilization) / SMOOTHED_SAMPLE_COUNT;
-        admission.publish_load(load, detector.add_sample(admission.take_backlog_sample()));
+        let sample = BacklogSample {
+            refusal_ratio,
+            ..admission.take_backlog_sample()
+        };
+        admission.publish_load(load, detector.add_sample(sample));
     }
 }
 
 /// Takes a refused search to cost as much as an answered one.
-fn compute_utilization(busy_share: f32, answered_count: u64, refused_count: u64) -> f32 {
-    let offered_ratio = 1.0 + refused_count as f32 / answered_count.max(1) as f32;
-    (busy_share.min(1.0) * offered_ratio).min(MAX_UTILIZATION)
+fn compute_utilization(busy_share: f32, refusal_ratio: f32) -> f32 {
+    (busy_share.min(1.0) * (1.0 + refusal_ratio)).min(MAX_UTILIZATION)
 }
 
 #[cfg(test)]
@@ -56,9 +61,9 @@ mod tests {
 
     #[test]
     fn count_refused_searches_as_offered_work() {
-        assert_eq!(compute_utilization(0.0, 0, 0), 0.0);
-        assert_eq!(compute_utilization(0.5, 100, 0), 0.5);
-        assert_eq!(compute_utilization(1.7, 100, 200), 3.0);
-        assert_eq!(compute_utilization(1.0, 0, 100_000), MAX_UTILIZATION);
+        assert_eq!(compute_utilization(0.0, 0.0), 0.0);
+        assert_eq!(compute_utilization(0.5, 0.0), 0.5);
+        assert_eq!(compute_utilization(1.7, 2.0), 3.0);
+        assert_eq!(compute_utilization(1.0, 1e5), MAX_UTILIZATION);
     }
 }

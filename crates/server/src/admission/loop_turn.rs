@@ -8,10 +8,12 @@
 
 use super::cost_class::{CostClass, compute_slice};
 use super::queue::Turn;
-use super::ticket::{PERMITS_PER_CORE, Ticket};
+use super::ticket::{Admission, CLASS_POLL_INTERVAL, PERMITS_PER_CORE, Ticket};
 use std::cell::Cell;
+use std::pin::pin;
 use std::time::{Duration, Instant};
 use tokio::task;
+use tokio::time::timeout;
 use vecgraft_model::CommandError;
 use vecgraft_store::CatchUpClock;
 use vecgraft_suspension::set_job_backlog;
@@ -31,6 +33,8 @@ const MAX_SEARCH_BUDGET: Duration = Duration::from_millis(10);
 const CHEAP_TIME_RATIO: u32 = 12;
 /// `MEAN_RUN_TIME` follows about this many searches.
 const MEAN_SEARCH_COUNT: u32 = 256;
+/// A search is medium up to this multiple of the time for which it is cheap.
+const MEDIUM_TIME_RATIO: u32 = 8;
 /// Bounds a sample of `MEAN_RUN_TIME`, and so the time for which a search can be cheap.
 const MAX_SAMPLE: Duration = Duration::from_millis(4);
 /// While this many searches wait for the loop, their requests to a holder share messages.
@@ -49,15 +53,6 @@ thread_local! {
     static LAST_GRANT: Cell<Option<(task::Id, Instant)>> = const { Cell::new(None) };
 }
 
-#[derive(Debug, Eq, PartialEq)]
-pub enum NextSlice {
-    Continue,
-    /// The writes during its wait would cost the search more than beginning again at a new position.
-    Restart,
-    /// The loop has too many long searches.
-    RestartOnPool,
-}
-
 /// The right of one search to run on the current thread's event loop.
 pub struct LoopTurn {
     class: CostClass,
@@ -66,11 +61,23 @@ pub struct LoopTurn {
     /// A search beyond the cheap class keeps it until it leaves its class.
     _class_turn: Option<Turn>,
     class_permit_count: u32,
-    /// Bounds the searches that are suspended, and those that are long.
+    /// Bounds the searches that are suspended, and those that wait for a class with their progress.
     _stack_permit: Option<Turn>,
     run_time: Duration,
     /// The `run_time` at which the current slice ends.
     slice_end: Duration,
+}
+
+fn has_pipeline_turn() -> bool {
+    (LAST_GRANT.get())
+        .is_some_and(|(id, time)| id == task::id() && time.elapsed() < PIPELINE_TURN_DURATION)
+}
+
+impl Admission {
+    /// Returns how long the next search of the calling task would wait for its event loop, `loop_index`.
+    pub fn estimate_turn_delay(&self, loop_index: usize) -> Duration {
+        self.estimate_queue_delay(loop_index) * u32::from(!has_pipeline_turn())
+    }
 }
 
 impl Ticket<'_> {
@@ -82,17 +89,15 @@ impl Ticket<'_> {
     /// Must be called in a task of the ticket's event loop. `may_suspend` says whether the search may wait
     /// for its vectors.
     pub async fn wait_for_loop_turn(&self, may_suspend: bool) -> Result<LoopTurn, CommandError> {
-        let (task_id, state) = (task::id(), self.event_loop);
+        let state = self.event_loop;
         let (mut turn, mut stack_permit) = (None, None);
-        if (LAST_GRANT.get())
-            .is_none_or(|(id, time)| id != task_id || time.elapsed() >= PIPELINE_TURN_DURATION)
-        {
+        if !has_pipeline_turn() {
             turn = Some(
                 self.wait_in_queue(&state.turn_queue, 1, self.deadline)
                     .await?,
             );
             poll_sockets_if_due().await;
-            LAST_GRANT.set(Some((task_id, Instant::now())));
+            LAST_GRANT.set(Some((task::id(), Instant::now())));
         }
         if may_suspend {
             stack_permit = Some(
@@ -132,27 +137,34 @@ impl LoopTurn {
         set_job_backlog(is_first_wait && waiter_count >= MIN_BACKLOG_COUNT);
     }
 
+    /// If it calls `discard_progress`, the search must begin again at a new position in that slice.
     pub async fn wait_for_next_slice(
         &mut self,
         ticket: &Ticket<'_>,
-    ) -> Result<NextSlice, CommandError> {
-        let (state, mut class) = (ticket.event_loop, self.class);
-        while let Some((max_time, next_class)) = class.get_limit(true)
-            && self.run_time >= max_time.max(CHEAP_TIME_RATIO * MEAN_RUN_TIME.get())
-        {
-            class = next_class;
+        discard_progress: impl FnOnce(),
+    ) -> Result<(), CommandError> {
+        let (state, mut class, mut slice) = (ticket.event_loop, self.class, SLICE);
+        let mut scaled_limit = CHEAP_TIME_RATIO * MEAN_RUN_TIME.get();
+        if class != CostClass::Cheap {
+            scaled_limit *= MEDIUM_TIME_RATIO;
         }
-        let (mut next_slice, mut slice) = (NextSlice::Continue, SLICE);
+        while let Some((max_time, next_class)) = class.get_limit(true)
+            && self.run_time >= max_time.max(scaled_limit)
+        {
+            (class, scaled_limit) = (next_class, scaled_limit * MEDIUM_TIME_RATIO);
+        }
         if class != self.class {
-            next_slice = self.enter_class(ticket, class).await?;
+            self.enter_class(ticket, class, discard_progress).await?;
         }
         if self.class != CostClass::Cheap {
             let catch_up_clock = CatchUpClock::start_clock(true);
             self.turn = None;
             self.turn = Some(state.long_turn_queue.wait_for_turn(1).await);
             // A loop that has run other tasks for longer owes a longer slice.
-            let (start_time, is_overloaded) = (Instant::now(), ticket.admission.is_overloaded());
-            let pause_ratio = self.class.get_pause_ratio(self.run_time, is_overloaded);
+            let start_time = Instant::now();
+            let has_backlog = ticket.admission.is_overloaded()
+                || state.get_class_queue(self.class).get_waiter_count() > 0;
+            let pause_ratio = self.class.get_pause_ratio(self.run_time, has_backlog);
             poll_sockets().await;
             while state.has_runnable_search() && start_time.elapsed() < SLICE * pause_ratio {
                 poll_sockets().await;
@@ -163,38 +175,41 @@ impl LoopTurn {
             poll_sockets_if_due().await;
         }
         self.slice_end = self.run_time + slice;
-        ticket.check_end_time().map(|()| next_slice)
+        ticket.check_end_time()
     }
 
+    /// The search keeps its progress while it waits, until the writes meanwhile would cost more than that.
     async fn enter_class(
         &mut self,
         ticket: &Ticket<'_>,
         class: CostClass,
-    ) -> Result<NextSlice, CommandError> {
+        discard_progress: impl FnOnce(),
+    ) -> Result<(), CommandError> {
         let state = ticket.event_loop;
         if self.class == CostClass::Cheap {
-            let Some(permit) = state.long_stack_queue.try_take_turn(1) else {
-                return Ok(NextSlice::RestartOnPool);
-            };
-            self._stack_permit = Some(permit);
+            self._stack_permit = state.long_stack_queue.try_take_turn(1);
             self.record_cheap_run_time();
         }
         (self.class, self.turn, self._class_turn) = (class, None, None);
-        let queue = match class {
-            CostClass::MediumKnn => &state.medium_class_queue,
-            _ => &state.long_class_queue,
-        };
+        let queue = state.get_class_queue(class);
+        self._class_turn = queue.try_take_turn(self.class_permit_count);
         let catch_up_clock = CatchUpClock::start_clock(true);
-        self._class_turn = Some(
-            ticket
-                .wait_after_start(queue, self.class_permit_count)
-                .await?,
-        );
-        if catch_up_clock.estimate_time() <= self.run_time {
-            return Ok(NextSlice::Continue);
+        let mut wait = pin!(ticket.wait_after_start(queue, self.class_permit_count));
+        while self._class_turn.is_none() {
+            if self._stack_permit.is_some() {
+                let result = timeout(CLASS_POLL_INTERVAL, &mut wait).await;
+                self._class_turn = result.ok().transpose()?;
+            }
+            if self._stack_permit.is_none() || catch_up_clock.estimate_time() > self.run_time {
+                discard_progress();
+                self.run_time = Duration::ZERO;
+                if self._class_turn.is_none() {
+                    self._class_turn = Some(wait.await?);
+                }
+                break;
+            }
         }
-        self.run_time = Duration::ZERO;
-        Ok(NextSlice::Restart)
+        Ok(())
     }
 
     fn record_cheap_run_time(&self) {
@@ -238,7 +253,6 @@ async fn poll_sockets() {
 
 #[cfg(test)]
 mod tests {
-    use super::NextSlice;
     use crate::admission::{Admission, Arrival};
     use std::sync::Arc;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -247,38 +261,60 @@ mod tests {
     use vecgraft_model::CommandError;
     use vecgraft_store::CatchUpClock;
 
-    /// Uses whole slices until it must begin again on the pool, or fails.
+    #[derive(Default)]
+    struct Counts {
+        slice_count: AtomicUsize,
+        discard_count: AtomicUsize,
+    }
+
+    /// Uses whole slices until it fails.
     async fn run_endless_search(
         admission: Arc<Admission>,
         timeout: Option<Duration>,
-        slice_count: Arc<AtomicUsize>,
+        counts: Arc<Counts>,
     ) -> Result<(), CommandError> {
         let ticket = admission.admit_search(0, Arrival::default(), timeout)?;
         let mut turn = ticket.wait_for_loop_turn(false).await?;
-        while turn.wait_for_next_slice(&ticket).await? != NextSlice::RestartOnPool {
+        loop {
+            let discard_progress = || _ = counts.discard_count.fetch_add(1, Relaxed);
+            turn.wait_for_next_slice(&ticket, discard_progress).await?;
             turn.run_slice(|end_time| while Instant::now() < end_time {});
-            slice_count.fetch_add(1, Relaxed);
+            counts.slice_count.fetch_add(1, Relaxed);
         }
-        Ok(())
     }
 
     #[tokio::test]
-    async fn run_cheap_searches_beside_a_bounded_number_of_endless_ones() {
-        let (admission, slice_count) = (Arc::new(Admission::new(1)), Arc::default());
-        let start_search =
-            |_| run_endless_search(admission.clone(), None, Arc::clone(&slice_count));
+    async fn run_cheap_searches_beside_endless_ones_of_which_a_bounded_number_keep_progress() {
+        let (admission, counts) = (Arc::new(Admission::new(1)), Arc::<Counts>::default());
+        let start_search = |_| run_endless_search(admission.clone(), None, counts.clone());
         let mut searches = JoinSet::from_iter((0..20).map(start_search));
-        for _ in 0..4 {
-            assert_eq!(searches.join_next().await.unwrap().unwrap(), Ok(()));
+        while counts.discard_count.load(Relaxed) < 4 {
+            tokio::task::yield_now().await;
         }
-        let old_count = slice_count.load(Relaxed);
+        let old_count = counts.slice_count.load(Relaxed);
         let cheap_search = tokio::spawn(async move {
             let ticket = admission.admit_search(0, Arrival::default(), None).unwrap();
             ticket.wait_for_loop_turn(false).await.unwrap();
-            slice_count.load(Relaxed)
+            counts.slice_count.load(Relaxed)
         });
         assert!(cheap_search.await.unwrap() <= old_count + 3);
         assert!(searches.try_join_next().is_none());
+    }
+
+    #[tokio::test]
+    async fn discard_the_progress_of_a_waiting_search_once_writes_outweigh_it() {
+        let (admission, counts) = (Arc::new(Admission::new(1)), Arc::<Counts>::default());
+        let state = &admission.event_loops[0];
+        let _turns = [&state.medium_class_queue, &state.long_class_queue]
+            .map(|queue| queue.try_take_turn(super::PERMITS_PER_CORE));
+        let _search = tokio::spawn(run_endless_search(admission.clone(), None, counts.clone()));
+        let write_documents = async {
+            while counts.discard_count.load(Relaxed) == 0 {
+                CatchUpClock::record_changed_documents(10_000);
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        (super::timeout(Duration::from_secs(30), write_documents).await).unwrap();
     }
 
     /// Each slice takes 50 ms, and stands for as many writes as take 10 ms to learn of. Returns the slices of
@@ -296,7 +332,12 @@ mod tests {
             CatchUpClock::record_changed_documents(10_000);
             slice_count.fetch_add(1, Relaxed);
             own_count += 1;
-            if turn.wait_for_next_slice(&ticket).await.unwrap() == NextSlice::Restart {
+            let mut must_restart = false;
+            (turn
+                .wait_for_next_slice(&ticket, || must_restart = true)
+                .await)
+                .unwrap();
+            if must_restart {
                 (own_count, start_count) = (0, slice_count.load(Relaxed));
                 restart_count += 1;
             }

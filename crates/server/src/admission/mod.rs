@@ -8,6 +8,7 @@
 //! Invariants: only a search is refused, only with `TIMEOUT`, and only if it has that option or the
 //! node is overloaded. A read never waits in a queue behind one of a costlier class.
 
+mod backlog;
 mod cost_class;
 mod deadline;
 mod load;
@@ -20,8 +21,9 @@ mod queue;
 mod simulation;
 mod ticket;
 
+pub use backlog::SearchBacklog;
 pub use cost_class::CostClass;
 pub use load::{ClientWork, sample_load};
-pub use loop_turn::{NextSlice, record_forwarded_batch};
+pub use loop_turn::record_forwarded_batch;
 pub use pool::ReadPool;
 pub use ticket::{Admission, Arrival, Ticket};

@@ -20,6 +20,10 @@ const MIN_OVERLOAD_SEARCH_COUNT: u64 = 512;
 const MAX_HARMLESS_WAIT: Duration = Duration::from_millis(150);
 /// Refusals keep the backlog constant, so they stop after this many samples, to see if it grows again.
 const OVERLOAD_SAMPLE_COUNT: u32 = 20;
+/// That number doubles this often while the overload lasts and is severe, because clients can time out meanwhile.
+const MAX_DOUBLING_COUNT: u32 = 2;
+/// An overload is severe from this `refusal_ratio` on.
+const SEVERE_REFUSAL_RATIO: f32 = 0.25;
 /// A backlog that stays constant for this many samples has stopped growing.
 const PLATEAU_SAMPLE_COUNT: u32 = 20;
 /// Clients that must leave without an answer in one sample for it to count. A timeout can bound the backlog
@@ -38,6 +42,8 @@ pub struct BacklogSample {
     /// Those clients.
     pub leaving_client_count: u64,
     pub max_wait: Duration,
+    /// Refused searches divided by answered ones.
+    pub refusal_ratio: f32,
 }
 
 #[derive(Debug, Default)]
@@ -54,6 +60,8 @@ pub struct OverloadDetector {
     is_overloaded: bool,
     /// The backlog has neither fallen nor stayed constant since an overload.
     follows_overload: bool,
+    /// How often an overload has resumed since `follows_overload` was false.
+    renewal_count: u32,
 }
 
 impl OverloadDetector {
@@ -63,7 +71,12 @@ impl OverloadDetector {
         self.samples_since_step += 1;
         let level = sample.search_count + self.abandoned_count;
         if self.is_overloaded {
-            if self.samples_since_step >= OVERLOAD_SAMPLE_COUNT {
+            let doubling_count = match sample.refusal_ratio >= SEVERE_REFUSAL_RATIO {
+                true => self.renewal_count.min(MAX_DOUBLING_COUNT),
+                false => 0,
+            };
+            if self.samples_since_step >= OVERLOAD_SAMPLE_COUNT << doubling_count {
+                self.renewal_count = self.renewal_count.saturating_add(1);
                 (self.is_overloaded, self.follows_overload) = (false, true);
                 self.record_step(level, OVERLOAD_STEP_COUNT - RENEWAL_STEP_COUNT);
             }
@@ -78,7 +91,7 @@ impl OverloadDetector {
         } else if level + STEP_SEARCH_COUNT <= self.step_level
             || self.samples_since_step >= PLATEAU_SAMPLE_COUNT
         {
-            self.follows_overload = false;
+            (self.follows_overload, self.renewal_count) = (false, 0);
             self.record_step(level, 0);
         }
         self.is_overloaded

@@ -108,12 +108,18 @@ impl ReadPool {
     ) -> Result<PoolTurn, CommandError> {
         let permit_count = if may_block { 1 } else { PERMITS_PER_CORE };
         let queue = &self.classes[class as usize].queue;
-        // A `KNN` search is on the pool because it is costly, so it should not begin only to be refused.
-        if is_knn && class == CostClass::Cheap && self.admission.is_overloaded() {
-            let delay = self.classes[CostClass::MediumKnn as usize]
-                .queue
-                .estimate_delay();
-            ticket.check_wait(ticket.deadline, Instant::now() + delay)?;
+        if class == CostClass::Cheap
+            && self.admission.is_overloaded()
+            && ticket.deadline.is_limited()
+        {
+            // Otherwise the costliest searches would be the only ones that the event loops' queues never refuse.
+            let turn_queue = &ticket.event_loop.turn_queue;
+            drop(ticket.wait_in_queue(turn_queue, 1, ticket.deadline).await?);
+            // A `KNN` search is on the pool because it is costly, so it should not begin only to be refused.
+            if is_knn {
+                let delay = (self.classes[CostClass::MediumKnn as usize].queue).estimate_delay();
+                ticket.check_wait(ticket.deadline, Instant::now() + delay)?;
+            }
         }
         let turn = match class {
             CostClass::Cheap => {
@@ -294,8 +300,9 @@ impl ReadScheduler for PoolScheduler {
         self.record_busy_time();
         self.update_class();
         let (start_time, catch_up_clock) = (Instant::now(), CatchUpClock::start_clock(self.is_knn));
-        let is_overloaded = self.pool.admission.is_overloaded();
-        let pause_ratio = self.class.get_pause_ratio(self.run_time, is_overloaded);
+        let has_backlog = self.pool.admission.is_overloaded()
+            || (self.pool.classes[self.class as usize].queue).get_waiter_count() > 0;
+        let pause_ratio = self.class.get_pause_ratio(self.run_time, has_backlog);
         if self.class != CostClass::Cheap && self.turn.is_some() {
             self.pause_for_cheaper_reads(pause_ratio);
         }

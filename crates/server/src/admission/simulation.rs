@@ -28,6 +28,7 @@ impl Simulation {
         let get_instant = |time_ms| origin + Duration::from_millis(time_ms);
         let (mut detector, mut is_overloaded) = (OverloadDetector::default(), false);
         let (mut queue, mut sample) = (VecDeque::new(), BacklogSample::default());
+        let mut sampled_counts = (0, 0);
         for now in (0..20_000).filter(|time| !self.pause.contains(time)) {
             let mut may_wait = |arrival_time: u64, turn_time: u64| {
                 sample.max_wait =
@@ -53,6 +54,10 @@ impl Simulation {
                 }
             }
             if (now + 1) % SAMPLE_INTERVAL.as_millis() as u64 == 0 {
+                let counts = (self.refusal_times.len(), self.answers.len());
+                let old_counts = std::mem::replace(&mut sampled_counts, counts);
+                sample.refusal_ratio =
+                    (counts.0 - old_counts.0) as f32 / (counts.1 - old_counts.1).max(1) as f32;
                 is_overloaded = detector.add_sample(std::mem::take(&mut sample));
             }
         }
@@ -161,6 +166,25 @@ fn stop_refusing_closed_loop_clients_once_their_number_is_constant() {
     let simulation = Simulation::default()
         .run_clients(|now, unanswered_count| 5 * now.min(1000) as usize - unanswered_count);
     assert!((simulation.refusal_times.last()).is_some_and(|&time| time < 3000));
+}
+
+#[test]
+fn stop_refusing_less_often_while_an_overload_is_severe() {
+    let count_pauses = |refusal_ratio| {
+        let (mut detector, mut search_count) = (OverloadDetector::default(), 0);
+        let states = Vec::from_iter((0..300).map(|_| {
+            let is_overloaded = detector.add_sample(BacklogSample {
+                search_count,
+                max_wait: Duration::from_millis(250),
+                refusal_ratio,
+                ..BacklogSample::default()
+            });
+            search_count = (search_count + 200) * u64::from(!is_overloaded);
+            is_overloaded
+        }));
+        states.windows(2).filter(|pair| pair[0] && !pair[1]).count()
+    };
+    assert_eq!([0.1, 2.0].map(count_pauses), [13, 4]);
 }
 
 #[test]

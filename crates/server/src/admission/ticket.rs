@@ -1,8 +1,9 @@
-//! Admits reads, and counts those that are unanswered.
+//! Admits reads, and enforces their deadlines.
 
+use super::backlog::BacklogCounters;
+use super::cost_class::CostClass;
 use super::deadline::Deadline;
 use super::memory_queue::MemoryQueue;
-use super::overload::BacklogSample;
 use super::queue::{ReadQueue, Turn};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -26,8 +27,6 @@ pub struct Arrival {
     /// From its arrival to that of the connection's newest input. Refusing a search helps only newer
     /// ones, so the searches of a batch that arrived at once do not age behind one another.
     pub pipeline_wait: Duration,
-    /// About how many requests follow it.
-    pub backlog_count: usize,
     /// Its wait on the node to which a router sends it. That node sees one batch of each connection, so it
     /// cannot tell an overload of the router from clients that wait for their replies.
     pub queue_delay: Duration,
@@ -50,6 +49,7 @@ pub(super) struct LoopState {
     pub long_class_queue: ReadQueue,
     pub long_turn_queue: ReadQueue,
     pub long_stack_queue: ReadQueue,
+    pub backlog: BacklogCounters,
     counters: LoopCounters,
 }
 
@@ -59,6 +59,14 @@ impl LoopState {
         self.turn_queue.get_waiter_count()
             + self.turn_queue.count_held_permits()
             + self.long_stack_queue.count_held_permits()
+    }
+
+    /// `class` must not be the cheap one.
+    pub fn get_class_queue(&self, class: CostClass) -> &ReadQueue {
+        match class {
+            CostClass::MediumKnn => &self.medium_class_queue,
+            _ => &self.long_class_queue,
+        }
     }
 
     pub fn record_turn(&self) {
@@ -76,32 +84,21 @@ struct LoopCounters {
     refused_count: AtomicU64,
     expired_count: AtomicU64,
     turn_count: AtomicU64,
-    /// The sum of the live tickets' `search_count`.
-    backlog_count: AtomicU64,
-    // Each sample resets the following.
-    max_backlog_count: AtomicU64,
-    max_pipeline_length: AtomicU64,
-    max_wait_us: AtomicU64,
-    abandoned_count: AtomicU64,
-    leaving_client_count: AtomicU64,
 }
 
 pub struct Admission {
-    event_loops: Vec<LoopState>,
+    pub(super) event_loops: Vec<LoopState>,
     pub(super) memory_queue: MemoryQueue,
     is_overloaded: AtomicBool,
     /// The bits of the fields of `ReadLoad`.
     load_bits: [AtomicU32; 2],
 }
 
-/// An admitted read. A search whose ticket is dropped without [`Self::finish`] counts as abandoned.
+/// An admitted read.
 pub struct Ticket<'a> {
     pub(super) admission: &'a Admission,
     pub(super) event_loop: &'a LoopState,
     pub(super) deadline: Deadline,
-    /// The search and those that follow it on its connection. Zero for another read.
-    search_count: u64,
-    is_finished: bool,
     /// When a routed search should begin on its node, if that is too late for an overload.
     late_turn_time: Option<Instant>,
 }
@@ -115,6 +112,7 @@ impl Admission {
             long_class_queue: ReadQueue::new(PERMITS_PER_CORE),
             long_turn_queue: ReadQueue::new(1),
             long_stack_queue: ReadQueue::new(MAX_LONG_COUNT),
+            backlog: BacklogCounters::default(),
             counters: LoopCounters::default(),
         };
         Self {
@@ -138,14 +136,6 @@ impl Admission {
         let queue_delay = arrival.queue_delay * u32::from(timeout.is_none());
         ticket.check_wait(ticket.deadline, now + queue_delay)?;
         ticket.late_turn_time = (queue_delay > CLASS_POLL_INTERVAL).then(|| now + queue_delay);
-        let (counters, count) = (
-            &ticket.event_loop.counters,
-            1 + arrival.backlog_count as u64,
-        );
-        ticket.search_count = count;
-        let backlog_count = counters.backlog_count.fetch_add(count, Relaxed) + count;
-        counters.max_backlog_count.fetch_max(backlog_count, Relaxed);
-        counters.max_pipeline_length.fetch_max(count, Relaxed);
         Ok(ticket)
     }
 
@@ -155,8 +145,6 @@ impl Admission {
             admission: self,
             event_loop: &self.event_loops[loop_index],
             deadline: Deadline::new(Instant::now(), Some(Duration::ZERO)),
-            search_count: 0,
-            is_finished: false,
             late_turn_time: None,
         }
     }
@@ -203,29 +191,6 @@ impl Admission {
         self.sum_counters(|counters| counters.turn_count.load(Relaxed))
     }
 
-    /// Describes the time since the last call.
-    pub(super) fn take_backlog_sample(&self) -> BacklogSample {
-        let take_max = |get_counter: fn(&LoopCounters) -> &AtomicU64| {
-            let counters = self
-                .event_loops
-                .iter()
-                .map(|state| get_counter(&state.counters));
-            counters.fold(0, |max, counter| counter.swap(0, Relaxed).max(max))
-        };
-        let backlog_count = self.sum_counters(|counters| {
-            (counters.max_backlog_count).swap(counters.backlog_count.load(Relaxed), Relaxed)
-        });
-        let max_pipeline_length = take_max(|counters| &counters.max_pipeline_length);
-        BacklogSample {
-            search_count: backlog_count.saturating_sub(max_pipeline_length),
-            abandoned_count: self
-                .sum_counters(|counters| counters.abandoned_count.swap(0, Relaxed)),
-            leaving_client_count: self
-                .sum_counters(|counters| counters.leaving_client_count.swap(0, Relaxed)),
-            max_wait: Duration::from_micros(take_max(|counters| &counters.max_wait_us)),
-        }
-    }
-
     pub(super) fn publish_load(&self, load: ReadLoad, is_overloaded: bool) {
         self.load_bits[0].store(load.utilization.to_bits(), Relaxed);
         self.load_bits[1].store(load.smoothed_utilization.to_bits(), Relaxed);
@@ -242,11 +207,6 @@ impl Admission {
 }
 
 impl Ticket<'_> {
-    /// Records that the client got a reply, an error too.
-    pub fn finish(mut self) {
-        self.is_finished = true;
-    }
-
     /// Drops `read` at the end of the `TIMEOUT`.
     pub async fn run_until_deadline<Output>(
         &self,
@@ -327,24 +287,9 @@ impl Ticket<'_> {
         turn_time: Instant,
     ) -> Result<(), CommandError> {
         let (counters, wait) = (&self.event_loop.counters, deadline.compute_wait(turn_time));
-        counters
-            .max_wait_us
-            .fetch_max(wait.as_micros() as u64, Relaxed);
+        (self.event_loop.backlog.max_wait_us).fetch_max(wait.as_micros() as u64, Relaxed);
         let result = deadline.check_wait(turn_time, self.admission.is_overloaded());
         result.inspect_err(|_| _ = counters.refused_count.fetch_add(1, Relaxed))
-    }
-}
-
-impl Drop for Ticket<'_> {
-    fn drop(&mut self) {
-        let counters = &self.event_loop.counters;
-        counters.backlog_count.fetch_sub(self.search_count, Relaxed);
-        if !self.is_finished {
-            counters
-                .abandoned_count
-                .fetch_add(self.search_count, Relaxed);
-            (counters.leaving_client_count).fetch_add(self.search_count.min(1), Relaxed);
-        }
     }
 }
 

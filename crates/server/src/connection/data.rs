@@ -87,6 +87,9 @@ impl<B: Backend> Connection<B> {
         self.channel.finish_writes().await?;
         self.is_request_unanswered = false;
         self.channel.unanswered_count += 1;
+        if request.get_single_search().is_some() {
+            self.channel.record_search(request.encoded[0].len());
+        }
         B::execute_reads(
             &self.server,
             &mut self.session,

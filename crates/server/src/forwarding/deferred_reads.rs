@@ -2,11 +2,10 @@
 
 use super::encoding::{decode_result, encode_request};
 use crate::admission::{Admission, Arrival, Ticket};
-use crate::reads::measure_arrival;
 use crate::reply_shape::{ReplyShape, count_reply_bytes};
 use crate::requester::{ReadRequest, Requester};
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use vecgraft_forwarding::{ForwardedRead, ReadBatch, RequestOutcome};
 use vecgraft_model::{CommandError, Position, SearchRequest};
 
@@ -20,7 +19,7 @@ pub const POSITION_TIMEOUT: Duration = Duration::from_millis(20);
 
 struct DeferredRead {
     request: ReadRequest,
-    arrival: Arrival,
+    arrival_time: Instant,
     refusal: Option<CommandError>,
 }
 
@@ -49,7 +48,7 @@ impl DeferredReads {
 
     pub fn push_read(&mut self, requester: &impl Requester, request: &mut ReadRequest) {
         self.reads.push_back(DeferredRead {
-            arrival: measure_arrival(requester, request),
+            arrival_time: requester.get_arrival_time(),
             request: std::mem::take(request),
             refusal: None,
         });
@@ -70,12 +69,11 @@ impl DeferredReads {
     ) -> Option<(ReadBatch, Vec<Ticket<'a>>)> {
         let (mut reads, mut tickets) = (Vec::with_capacity(self.reads.len()), Vec::new());
         while let Some(read) = self.reads.get_mut(reads.len()) {
+            let pipeline_wait = requester.get_newest_arrival_time() - read.arrival_time;
             if let (Some(search), None) = (read.request.get_single_search(), &read.refusal) {
                 let arrival = Arrival {
-                    // The backlog of the first search includes those of the others.
-                    backlog_count: read.arrival.backlog_count * usize::from(tickets.is_empty()),
+                    pipeline_wait,
                     queue_delay,
-                    ..read.arrival
                 };
                 match admission.admit_search(requester.get_loop_index(), arrival, search.timeout) {
                     Ok(ticket) => tickets.push(ticket),
@@ -88,10 +86,10 @@ impl DeferredReads {
                     is_transaction: matches!(read.request.shape, ReplyShape::Exec { .. }),
                     min_position: min_position.max(read.request.min_position.unwrap_or_default()),
                     client_min_position: read.request.min_position.unwrap_or_default(),
-                    pipeline_wait: read.arrival.pipeline_wait,
+                    pipeline_wait,
                     timeout: (read.request.get_single_search())
                         .and_then(|search| search.timeout.filter(|timeout| !timeout.is_zero()))
-                        .map(|timeout| timeout.saturating_sub(read.arrival.pipeline_wait)),
+                        .map(|timeout| timeout.saturating_sub(pipeline_wait)),
                 }),
                 Some(error) if reads.is_empty() => {
                     requester.write_result(&read.request.shape, Err(error.clone()));

@@ -5,6 +5,7 @@ mod encoding;
 mod peers;
 mod read_host;
 mod sender;
+mod spare_loops;
 mod state;
 mod write_host;
 
@@ -12,4 +13,5 @@ pub use deferred_reads::{BATCH_REPLY_BYTES, DeferredReads, POSITION_TIMEOUT};
 pub use encoding::{decode_result, encode_request};
 pub use peers::{accept_peer, maintain_peers};
 pub use sender::ForwardingSession;
+pub use spare_loops::measure_spare_loops;
 pub use state::Forwarding;

@@ -69,12 +69,9 @@ impl ReportHost for Server {
             lineage: Arc::new(lineage),
             position,
             accepts_reads: !self.shutdown.is_cancelled() && status.lag_ms <= max_lag_ms,
-            thread_count: self.event_loops.len() as u32,
+            thread_count: self.forwarding.spare_loop_count.load(Relaxed) as u32,
             utilization: self.admission.get_load().utilization,
-            queue_delay: (0..self.event_loops.len())
-                .map(|loop_index| self.estimate_queue_delay(loop_index))
-                .min()
-                .unwrap_or_default(),
+            queue_delay: self.estimate_link_delay(0),
             status,
         }
     }

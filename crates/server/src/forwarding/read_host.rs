@@ -22,7 +22,7 @@ use vecgraft_model::{
 use vecgraft_protocol::RespVersion;
 use vecgraft_store::{ReplyCharge, get_reply_budget, measure_held_bytes};
 
-/// A batch starts no further read after this time, so that slow reads do not hold back finished ones.
+/// A batch has no further read that would begin after this time, so that slow reads do not hold back finished ones.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(10);
 
 /// A query of about 100 terms.
@@ -100,9 +100,24 @@ impl ReadHost for LinkReader {
                 // An error has set the end of the reply.
                 let _ = requester.execute_batch(&server, &batch).await;
                 drop(received_reads);
-                requester.reply.queue_delay = server.estimate_queue_delay(loop_index);
+                requester.reply.queue_delay = server.estimate_link_delay(loop_index);
                 sender.send_reply(requester.reply, requester.charge);
             })
+    }
+}
+
+impl Server {
+    /// Lists the event loops that run the reads of links, from `loop_index` on if that is one of them.
+    fn list_spare_loops(&self, loop_index: usize) -> impl Iterator<Item = usize> {
+        let loop_count = self.forwarding.spare_loop_count.load(Relaxed).max(1);
+        (loop_index..loop_index + loop_count).map(move |index| index % loop_count)
+    }
+
+    /// Returns how long a further search of a link would wait. `loop_index` is the likeliest to be idle.
+    pub(super) fn estimate_link_delay(&self, loop_index: usize) -> Duration {
+        let estimate_delay = |index| self.admission.estimate_queue_delay(index);
+        find_least_delay(self.list_spare_loops(loop_index), estimate_delay).1
+            + self.read_pool.estimate_queue_delay()
     }
 }
 
@@ -112,17 +127,31 @@ impl LinkReader {
         /// Converts the reads that wait for a loop, but are not in its queue yet, to a delay.
         const READ_DURATION: Duration = Duration::from_micros(200);
         let states = &self.server.forwarding.event_loops;
-        let estimate_delay = |&index: &usize| {
+        let estimate_delay = |index: usize| {
             let read_count = states[index].received_read_count.load(Relaxed) as u32;
             self.server.admission.estimate_queue_delay(index) + READ_DURATION * read_count
         };
-        let indexes = (self.loop_index..states.len()).chain(0..self.loop_index);
-        (indexes
-            .clone()
-            .find(|index| estimate_delay(index).is_zero()))
-        .or_else(|| indexes.min_by_key(estimate_delay))
-        .expect("a node has an event loop")
+        find_least_delay(
+            self.server.list_spare_loops(self.loop_index),
+            estimate_delay,
+        )
+        .0
     }
+}
+
+/// Returns the first of `loop_indexes` with the least delay, and that delay.
+fn find_least_delay(
+    loop_indexes: impl Iterator<Item = usize>,
+    estimate_delay: impl Fn(usize) -> Duration,
+) -> (usize, Duration) {
+    let mut best = (0, Duration::MAX);
+    for index in loop_indexes {
+        best = std::cmp::min_by_key(best, (index, estimate_delay(index)), |entry| entry.1);
+        if best.1.is_zero() {
+            break;
+        }
+    }
+    best
 }
 
 struct BatchRequester {
@@ -173,7 +202,9 @@ impl BatchRequester {
             }
             if self.reply.end != BatchEnd::Finished
                 || self.reply.lost_position_error.is_some()
-                || first_reply_time.get_or_insert_with(Instant::now).elapsed() > MAX_BATCH_DURATION
+                || first_reply_time.get_or_insert_with(Instant::now).elapsed()
+                    + server.admission.estimate_turn_delay(self.loop_index)
+                    > MAX_BATCH_DURATION
             {
                 break;
             }
@@ -248,11 +279,6 @@ impl Requester for BatchRequester {
 
     fn get_newest_arrival_time(&self) -> Instant {
         self.receive_time
-    }
-
-    /// The sender's admission counts the backlog of its connections.
-    fn get_backlog_bytes(&self) -> usize {
-        0
     }
 
     fn get_written_position(&self) -> Position {

@@ -5,7 +5,7 @@
 //! After any failure the search runs here.
 
 use super::deferred_reads::DeferredReads;
-use crate::admission::{Ticket, record_forwarded_batch};
+use crate::admission::record_forwarded_batch;
 use crate::reads;
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
 use crate::server::Server;
@@ -78,7 +78,7 @@ impl ForwardingSession {
         let Some((link, position)) = select_link(server, requester.get_loop_index()) else {
             return Ok(false);
         };
-        let Some((batch, tickets)) =
+        let Some((batch, _)) =
             self.deferred
                 .admit_batch(&server.admission, requester, position, Duration::ZERO)
         else {
@@ -105,7 +105,6 @@ impl ForwardingSession {
             .wait_for(reason, execution)
             .await?
             .unwrap_or_default();
-        tickets.into_iter().for_each(Ticket::finish);
         let duration = start_time.elapsed();
         let answers = outcomes.into_iter().map_while(|outcome| {
             let request = self.deferred.answer_read(requester, outcome, false).ok()?;

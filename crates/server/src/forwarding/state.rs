@@ -27,6 +27,8 @@ pub struct Forwarding {
     /// The routers that poll this node.
     pub polling_routers: RouterList,
     pub(super) is_voter: AtomicBool,
+    /// The reads of other processes run on this many of the first event loops, or on one.
+    pub(super) spare_loop_count: AtomicUsize,
     pub(super) accepted_link_count: AtomicUsize,
     pub write_server: WriteServer,
 }
@@ -38,6 +40,7 @@ impl Forwarding {
             instance_id: rand::random(),
             polling_routers: RouterList::default(),
             is_voter: AtomicBool::new(false),
+            spare_loop_count: AtomicUsize::new(loop_count),
             accepted_link_count: AtomicUsize::new(0),
             write_server: WriteServer::default(),
         }

@@ -3,12 +3,11 @@
 
 use super::output::{PoolEntry, ReadFailure};
 use super::scratch::{ScratchList, SearchScratch};
-use crate::admission::{CostClass, NextSlice, Ticket};
+use crate::admission::{CostClass, Ticket};
 use crate::requester::{ReadRequest, Requester, WaitReason};
 use crate::server::Server;
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
-use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Instant;
 use vecgraft_model::{CommandError, ReadCommand, SearchRequest};
@@ -80,6 +79,7 @@ pub(super) async fn try_search_on_loop(
         let reason = WaitReason::Execution {
             is_contended: ticket.is_loop_contended(),
         };
+        let mut discarded_search = None;
         let run_slice = async {
             let slice = poll_fn(|context| {
                 let output = turn.run_slice(|end_time| {
@@ -91,19 +91,22 @@ pub(super) async fn try_search_on_loop(
                 }
                 output
             });
-            match slice.await {
-                Some(output) => Ok(ControlFlow::Break(output)),
-                None => (turn.wait_for_next_slice(ticket).await).map(ControlFlow::Continue),
+            let output = slice.await;
+            if output.is_none() {
+                let discard_progress = || discarded_search = Some(job.finish_early().0);
+                turn.wait_for_next_slice(ticket, discard_progress).await?;
             }
+            Ok(output)
         };
         let run_slice = ticket.run_until_deadline(run_slice);
-        let next_slice = match requester.wait_for(reason, run_slice).await?.flatten()? {
-            ControlFlow::Break(output) => break output,
-            ControlFlow::Continue(NextSlice::Continue) => continue,
-            ControlFlow::Continue(next_slice) => next_slice,
+        if let Some(output) = requester.wait_for(reason, run_slice).await?.flatten()? {
+            break output;
+        }
+        let Some(search) = discarded_search else {
+            continue;
         };
-        (request.reads).push(ReadCommand::Search(job.finish_early().0));
-        let Some(Ok(stack)) = (next_slice == NextSlice::Restart).then(JobStack::take_spare) else {
+        request.reads.push(ReadCommand::Search(search));
+        let Ok(stack) = JobStack::take_spare() else {
             return Ok(Some(CostClass::MediumKnn.into()));
         };
         (job, _cancellation) = start_search(stack, node.get_serving_store()?.clone(), request);

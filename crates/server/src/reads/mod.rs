@@ -32,18 +32,11 @@ pub async fn execute_reads(
     let start_time = Instant::now();
     let kind = (request.reads.first()).map_or(CommandKind::Read, classify_read);
     let result = match admit_request(&server.admission, requester, request) {
-        Ok(ticket) => {
-            let result = match execute_admitted_reads(server, requester, &ticket, request).await {
-                Ok(()) => Ok(()),
-                Err(ReadFailure::Command(error)) => Err(error),
-                Err(ReadFailure::Connection(reason)) => return Err(reason),
-            };
-            // The answer to a pipeline's last search has probably come too late if its client has closed.
-            if requester.get_backlog_bytes() > 0 || !requester.has_input_ended() {
-                ticket.finish();
-            }
-            result
-        }
+        Ok(ticket) => match execute_admitted_reads(server, requester, &ticket, request).await {
+            Ok(()) => Ok(()),
+            Err(ReadFailure::Command(error)) => Err(error),
+            Err(ReadFailure::Connection(reason)) => return Err(reason),
+        },
         Err(error) => Err(error),
     };
     let duration = start_time.elapsed();
@@ -68,21 +61,11 @@ pub fn admit_request<'a>(
     let Some(search) = request.get_single_search() else {
         return Ok(admission.admit_read(loop_index));
     };
-    admission.admit_search(
-        loop_index,
-        measure_arrival(requester, request),
-        search.timeout,
-    )
-}
-
-/// `request` must be the current one of `requester`.
-pub fn measure_arrival(requester: &impl Requester, request: &ReadRequest) -> Arrival {
-    let request_bytes = request.encoded.first().map_or(0, |encoded| encoded.len());
-    Arrival {
+    let arrival = Arrival {
         pipeline_wait: requester.get_newest_arrival_time() - requester.get_arrival_time(),
-        backlog_count: (requester.get_backlog_bytes().checked_div(request_bytes)).unwrap_or(0),
         queue_delay: Duration::ZERO,
-    }
+    };
+    admission.admit_search(loop_index, arrival, search.timeout)
 }
 
 /// The inner error means that the node has not reached `min_position` in time.

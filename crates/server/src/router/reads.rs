@@ -114,7 +114,6 @@ impl RoutedReads {
             batch.max_reply_bytes = reply_bytes + reply_bytes / REPLY_GROWTH_DIVISOR;
             batch.reads = batch.reads[..1].into();
         }
-        tickets.into_iter().for_each(Ticket::finish);
         (server.node).record_position(self.positions.lock().get_position());
         requester.finish_deferred_reply().await
     }

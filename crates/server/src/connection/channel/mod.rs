@@ -15,13 +15,15 @@ use super::machine::{
 };
 use super::reply_queue::ReplyQueue;
 use super::socket::{self, Socket};
+use crate::admission::SearchBacklog;
 use crate::backend::Backend;
 use crate::clients::{Client, ClientRegistry, LARGE_BUFFER_BYTES, Registration};
-use crate::requester::{CloseReason, Requester, WaitReason};
+use crate::requester::{CloseReason, WaitReason};
 use crate::server::Server;
 use crate::write_gate::WritePermit;
 use std::future::poll_fn;
 use std::io;
+use std::num::NonZeroUsize;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -43,6 +45,9 @@ pub struct Channel<B: Backend> {
     pub external_bytes: usize,
     /// The reservation for the next reply.
     reserved_reply_bytes: usize,
+    /// The size of the newest unanswered search.
+    search_request_bytes: Option<NonZeroUsize>,
+    search_backlog: SearchBacklog,
     server: Arc<Server<B>>,
     socket: Socket,
     registration: Registration,
@@ -78,6 +83,8 @@ impl<B: Backend> Channel<B> {
             unanswered_count: 0,
             external_bytes: 0,
             reserved_reply_bytes: 0,
+            search_request_bytes: None,
+            search_backlog: SearchBacklog::new(server.admission.clone()),
             server,
             socket,
             registration,
@@ -353,8 +360,10 @@ impl<B: Backend> Channel<B> {
                 has_unexecuted_input: is_read_ahead || buffered_bytes > 0,
             },
         };
-        if byte_count == Poll::Ready(0) {
-            self.registration.record_end_of_input();
+        match byte_count {
+            Poll::Ready(0) => self.registration.record_end_of_input(),
+            Poll::Ready(_) => self.update_search_backlog(),
+            Poll::Pending => {}
         }
         self.machine.handle_event(event, now);
         byte_count.map(drop)

@@ -6,6 +6,7 @@ use crate::clients::{Client, LARGE_BUFFER_BYTES};
 use crate::reply_shape::{ReplyShape, count_reply_bytes};
 use crate::requester::{CloseReason, Requester, WaitReason};
 use std::future::poll_fn;
+use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::task::Poll;
 use std::time::Instant;
@@ -37,6 +38,32 @@ impl<B: Backend> Channel<B> {
         self.unanswered_count -= 1;
         self.reserved_reply_bytes = 0;
         self.machine.finish_request();
+        if self.unanswered_count == 0 && self.search_request_bytes.take().is_some() {
+            // The answer to a pipeline's last search has probably come too late if its client has closed.
+            match self.machine.has_input_ended() && self.get_backlog_bytes() == 0 {
+                true => self.search_backlog.abandon_searches(),
+                false => self.search_backlog.set_search_count(self.loop_index, 0),
+            }
+        }
+    }
+
+    /// Call it when a search of `request_bytes` has been added to `unanswered_count`.
+    pub fn record_search(&mut self, request_bytes: usize) {
+        self.search_request_bytes = NonZeroUsize::new(request_bytes);
+        self.update_search_backlog();
+    }
+
+    /// Takes the requests that follow an unanswered search to be searches of its size.
+    pub(super) fn update_search_backlog(&mut self) {
+        if let Some(request_bytes) = self.search_request_bytes {
+            let search_count = self.unanswered_count + self.get_backlog_bytes() / request_bytes;
+            (self.search_backlog).set_search_count(self.loop_index, search_count as u64);
+        }
+    }
+
+    /// Returns the size of the input that was read and follows the current request.
+    pub(super) fn get_backlog_bytes(&self) -> usize {
+        self.input.bytes.len() + self.input.get_read_ahead_bytes()
     }
 }
 
@@ -61,14 +88,6 @@ impl<B: Backend> Requester for Channel<B> {
 
     fn get_newest_arrival_time(&self) -> Instant {
         self.machine.get_arrival_times().get_newest_time()
-    }
-
-    fn get_backlog_bytes(&self) -> usize {
-        self.input.bytes.len() + self.input.get_read_ahead_bytes()
-    }
-
-    fn has_input_ended(&self) -> bool {
-        self.machine.has_input_ended()
     }
 
     fn get_written_position(&self) -> Position {
