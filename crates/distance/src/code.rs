@@ -7,6 +7,8 @@ mod line;
 mod pairs;
 mod projection;
 mod query;
+mod short_code;
+mod short_query;
 mod sum;
 
 pub use error_model::{DistancePredictions, is_outside_basis};
@@ -15,4 +17,6 @@ pub use line::CodeLine;
 pub use pairs::CodeMatrix;
 pub(crate) use projection::Projection;
 pub use query::CodeQuery;
+pub use short_code::{ShortEncoder, ShortPage};
+pub use short_query::{ShortQuery, ShortTest};
 pub use sum::CodeSum;

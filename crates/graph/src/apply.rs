@@ -105,7 +105,14 @@ impl Graph {
         }
         let ranges = ranges.into_par_iter().with_max_len(1);
         let nodes = Vec::from_par_iter(ranges.map(|edits| self.rows.apply_edits(edits.iter())));
-        self.finish_deltas(deltas, nodes.concat(), &view, recode_steps, vectors);
+        let nodes = &mut nodes.concat();
+        self.finish_deltas(deltas, nodes, &view, recode_steps, vectors);
+        let refreshed_cells = delta
+            .cell_changes
+            .centroids
+            .iter()
+            .map(|change| change.cell);
+        self.update_short_codes(&view, nodes, refreshed_cells.collect());
         match history_bytes {
             Some(_) => self.view.store(view),
             None => self.store_view(view),
@@ -152,8 +159,9 @@ impl Graph {
         let nodes = map_node_ranges(&lists, |lists| {
             self.rows.apply_edits(lists.iter().copied().flatten())
         });
-        self.finish_deltas(&deltas, nodes.concat(), &view, recode_steps, vectors);
+        self.finish_deltas(&deltas, &mut nodes.concat(), &view, recode_steps, vectors);
         self.store_view(view);
+        self.discard_short_codes();
         Ok(())
     }
 
@@ -176,7 +184,7 @@ impl Graph {
     fn finish_deltas(
         &self,
         deltas: &[Delta],
-        nodes: Vec<u32>,
+        nodes: &mut Vec<u32>,
         view: &View,
         mut recode_steps: Vec<RecodeStep>,
         vectors: &dyn VectorSource,

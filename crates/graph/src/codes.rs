@@ -1,5 +1,6 @@
 //! The codes of all slots under one quantizer.
 
+use crate::cells::short_codes::ShortCodes;
 use crate::config::Config;
 use crate::fine::FineTable;
 use crate::graph::View;
@@ -33,6 +34,8 @@ pub struct CodeTable {
     /// The result of `Quantizer::measure_missed_center`.
     pub missed_center: f32,
     lines: AtomicTable<CodeLine>,
+    /// Empty unless this is the current table of a graph with cells.
+    pub short_codes: ShortCodes,
     /// Estimates squared Euclidean distances from the zero vector.
     pub origin_query: CodeQuery,
     pub fine_quantizer: Option<Arc<FineQuantizer>>,
@@ -69,6 +72,7 @@ impl CodeTable {
             missed_center: quantizer.measure_missed_center(),
             quantizer_hash: hash_value(&quantizer),
             lines: AtomicTable::new(quantizer.get_line_count()),
+            short_codes: ShortCodes::new(quantizer.get_shape()),
             quantizer,
         })
     }

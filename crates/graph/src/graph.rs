@@ -177,8 +177,20 @@ impl Graph {
         let matrix_count = 1 + usize::from(fine_bytes > 0);
         let matrix_bytes = matrix_count * 2 * code_bytes * self.config.format.dimension as usize;
         let slot_count = view.header.counts.slot_count;
-        let cell_bytes = (self.get_cell_members())
-            .map_or(0, |members| members.get_memory_bytes(slot_count))
+        let count_member_bytes = |members: &Arc<CellMembers>| {
+            let counts = (
+                members.get_page_count(),
+                view.cells.centroids.get_cell_count(),
+            );
+            let count_short_bytes =
+                |codes: &Arc<CodeTable>| codes.short_codes.get_memory_bytes(counts.0, counts.1);
+            members.get_memory_bytes(slot_count)
+                + view
+                    .list_code_tables()
+                    .map(count_short_bytes)
+                    .sum::<usize>()
+        };
+        let cell_bytes = self.get_cell_members().map_or(0, count_member_bytes)
             + view.cells.centroids.get_memory_bytes();
         u64::from(slot_count) * slot_bytes as u64 + (matrix_bytes + cell_bytes) as u64
     }
@@ -214,6 +226,7 @@ impl Graph {
 
     /// Computes the codes of all live and dead slots in parallel.
     pub fn compute_codes(&self, vectors: &dyn VectorSource) {
+        self.discard_short_codes();
         let view = self.view.load_full();
         if view.list_code_tables().next().is_some() {
             let slots = 0..view.header.counts.slot_count;

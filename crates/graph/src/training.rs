@@ -111,7 +111,9 @@ impl TrainingOutcome {
         match &self.change {
             Some(QuantizerChange::Begin(quantizer)) => {
                 let fine_row_bytes = graph.config.get_fine_row_bytes();
+                let short_bytes = quantizer.get_shape().count_short_bytes();
                 quantizer.get_line_count() * size_of::<CodeLine>()
+                    + usize::from(graph.needs_cells()) * short_bytes
                     + usize::from(!graph.has_fine_codes()) * fine_row_bytes
             }
             _ => 0,

@@ -178,6 +178,7 @@ impl AdoptGraph for Store {
                 .remove(&table.id)
                 .unwrap_or_else(|| Graph::new(&table.options));
             check_graph(table, &graph).map_err(create_failure)?;
+            graph.load_short_codes();
             graphs.push(Arc::new(graph));
         }
         let digest = graphs

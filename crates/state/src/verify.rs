@@ -33,7 +33,14 @@ impl Store {
         let result = self.state.read().find_damage();
         let mut state = self.state.write();
         match result {
-            Ok(()) => state.finish_torn_copy(),
+            Ok(()) => {
+                state.finish_torn_copy();
+                (state
+                    .tables
+                    .iter()
+                    .filter_map(|table| table.graph.load_full()))
+                .for_each(|graph| graph.load_short_codes());
+            }
             Err(_) => state.graph_mode = GraphMode::Stale,
         }
         result

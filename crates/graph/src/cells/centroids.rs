@@ -81,6 +81,13 @@ impl Centroids {
         &codes[cell % CHUNK_CELL_COUNT * self.line_count..][..self.line_count]
     }
 
+    /// Returns the code and the radius of the centroid of `cell`.
+    #[inline(always)]
+    pub fn find_centroid(&self, cell: CellId) -> Option<(&[CodeLine], f32)> {
+        let radius = self.get_radius(cell.into())?;
+        Some((self.get_code(cell.into()), radius))
+    }
+
     /// Returns about the median radius, or 0 if there is no centroid.
     pub fn estimate_typical_radius(&self) -> f32 {
         let cells = (0..self.get_cell_count()).step_by(self.chunks.len().max(1));

@@ -11,8 +11,8 @@ use crate::Graph;
 use rayon::prelude::*;
 use smallvec::SmallVec;
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Mutex, MutexGuard, RwLock};
 use vecgraft_memory::{AtomicTable, prefetch_cache_line, prefetch_to_second_level};
 
@@ -23,12 +23,23 @@ const OVERSIZE_CHANGE_DIVISOR: u32 = 8;
 const MIN_TASK_SLOT_COUNT: u32 = 1 << 18;
 const LOCK_EXPECTATION: &str = "no holder of the lock can panic";
 
+/// A *sample* has one node in this many.
+pub(crate) const SAMPLE_DIVISORS: [u32; 2] = [64, 512];
+
+/// Returns whether `node` is in the sample with `sample_index`.
+#[inline(always)]
+pub(crate) fn is_sampled(node: u32, sample_index: usize) -> bool {
+    node.wrapping_mul(0x9e37_79b1) <= u32::MAX / SAMPLE_DIVISORS[sample_index]
+}
+
 /// Fills one cache line.
 type PageList = SmallVec<[u32; 12]>;
 
 pub struct CellMembers {
     /// By page: for each entry, its node plus 1, or 0.
     words: AtomicTable<AtomicU32>,
+    /// By sample and page: the entries whose nodes are in the sample.
+    sample_masks: [AtomicTable<AtomicU64>; SAMPLE_DIVISORS.len()],
     /// By node: its entry plus 1, or 0.
     entries: AtomicTable<AtomicU32>,
     /// By cell. It is locked exclusively only to add or remove one page.
@@ -89,6 +100,7 @@ impl CellMembers {
         let last_cell = next_entries.iter().filter_map(find_last_cell).max();
         let members = Self {
             words: AtomicTable::new(PAGE_ENTRY_COUNT),
+            sample_masks: SAMPLE_DIVISORS.map(|_| AtomicTable::new(1)),
             entries: AtomicTable::new(1),
             page_lists: RwLock::default(),
             allocation: Mutex::default(),
@@ -156,16 +168,48 @@ impl CellMembers {
         self.get_word(entry).store(node + 1, Relaxed);
         let word = u32::try_from(entry + 1).expect("an entry must fit 32 bits");
         self.entries.get_cell(node as usize).store(word, Relaxed);
+        self.toggle_sample_bits(node, entry);
     }
 
-    /// Replaces `pages` by those of `cells`.
-    pub(crate) fn list_pages(&self, cells: &[CellId], pages: &mut Vec<u32>) {
+    fn toggle_sample_bits(&self, node: u32, entry: usize) {
+        for (sample_index, masks) in self.sample_masks.iter().enumerate() {
+            if is_sampled(node, sample_index) {
+                (masks.get_cell(entry / PAGE_ENTRY_COUNT))
+                    .fetch_xor(1 << (entry % PAGE_ENTRY_COUNT), Relaxed);
+            }
+        }
+    }
+
+    /// Replaces `sampled_masks` by the bits of `masks`, one for each of `pages`, that are in a sample.
+    pub(crate) fn select_samples(
+        &self,
+        sample_index: usize,
+        (pages, masks): (&[u32], &[u64]),
+        sampled_masks: &mut Vec<u64>,
+    ) {
+        let get_row = self.sample_masks[sample_index].create_row_getter();
+        let select_sample = |(&page, mask)| mask & get_row(page as usize)[0].load(Relaxed);
+        sampled_masks.clear();
+        sampled_masks.extend(pages.iter().zip(masks).map(select_sample));
+    }
+
+    /// Replaces `pages` by those of `cells`, and calls `visit` with each cell and its number of pages.
+    pub(crate) fn list_pages(
+        &self,
+        cells: &[CellId],
+        pages: &mut Vec<u32>,
+        mut visit: impl FnMut(CellId, usize),
+    ) {
         let page_lists = self.page_lists.read().expect(LOCK_EXPECTATION);
-        let lists = (cells.iter()).filter_map(|&cell| page_lists.get(usize::from(cell)));
-        (lists.clone()).for_each(|list| prefetch_cache_line(std::ptr::from_ref(list).cast()));
-        (lists.clone()).for_each(|list| prefetch_cache_line(list.as_ptr().cast()));
+        let lists =
+            (cells.iter()).filter_map(|&cell| Some((cell, page_lists.get(usize::from(cell))?)));
+        (lists.clone()).for_each(|(_, list)| prefetch_cache_line(std::ptr::from_ref(list).cast()));
+        (lists.clone()).for_each(|(_, list)| prefetch_cache_line(list.as_ptr().cast()));
         pages.clear();
-        lists.for_each(|list| pages.extend_from_slice(list));
+        for (cell, list) in lists {
+            pages.extend_from_slice(list);
+            visit(cell, list.len());
+        }
     }
 
     /// Appends the nodes below `node_limit` at the entries of `pages` that `masks` select.
@@ -305,6 +349,7 @@ impl CellMembers {
     fn remove_entry(&self, allocation: &mut Allocation, node: u32, entry: usize) {
         self.get_word(entry).store(0, Relaxed);
         self.entries.get_cell(node as usize).store(0, Relaxed);
+        self.toggle_sample_bits(node, entry);
         let page = entry / PAGE_ENTRY_COUNT;
         let PageState {
             mask,
@@ -350,6 +395,7 @@ impl CellMembers {
         let page = allocation.free_pages.pop().unwrap_or_else(|| {
             allocation.pages.push(PageState::default());
             self.words.reserve_rows(allocation.pages.len());
+            (self.sample_masks.iter()).for_each(|masks| masks.reserve_rows(allocation.pages.len()));
             allocation.pages.len() as u32 - 1
         });
         allocation.get_cell_mut(cell).open_pages.push(page);
@@ -367,7 +413,8 @@ impl CellMembers {
 
     /// Includes the cell of each slot.
     pub(crate) fn get_memory_bytes(&self, slot_count: u32) -> usize {
-        const PAGE_BYTES: usize = size_of::<([u32; PAGE_ENTRY_COUNT], PageState, [u32; 2])>();
+        const PAGE_BYTES: usize = size_of::<([u32; PAGE_ENTRY_COUNT], PageState, [u32; 2])>()
+            + SAMPLE_DIVISORS.len() * size_of::<u64>();
         let allocation = self.lock_allocation();
         slot_count as usize * (size_of::<u32>() + size_of::<CellId>())
             + allocation.pages.len() * PAGE_BYTES

@@ -1,7 +1,8 @@
 //! Cells: a k-means partition of the live nodes, in whose order a filtered search reads its matches.
 //!
-//! The cell of each slot (`table`) and the `centroids` are replicated like links. `members` is derived
-//! from them on each node. `planning`, `assignment` and `clustering` run only where deltas are planned.
+//! The cell of each slot (`table`) and the `centroids` are replicated like links. `members` and their
+//! `short_codes` are derived from them on each node. `planning`, `assignment` and `clustering` run only
+//! where deltas are planned.
 //!
 //! Invariant: any assignment is valid, and affects only the cost and recall of searches. A cell
 //! without a centroid is searched first. `journal/cells.md` has the measurements.
@@ -11,6 +12,7 @@ pub(crate) mod centroids;
 mod clustering;
 pub(crate) mod members;
 pub(crate) mod planning;
+pub(crate) mod short_codes;
 pub(crate) mod table;
 
 use crate::Graph;
@@ -57,8 +59,8 @@ impl Graph {
     }
 
     /// Call it after the row edits of `deltas`, which set the states of `nodes`, and before `view`,
-    /// which follows them, is stored.
-    pub(crate) fn apply_cell_changes(&self, deltas: &[Delta], mut nodes: Vec<u32>, view: &View) {
+    /// which follows them, is stored. It appends the moved nodes to `nodes`.
+    pub(crate) fn apply_cell_changes(&self, deltas: &[Delta], nodes: &mut Vec<u32>, view: &View) {
         let all_changes = deltas.iter().map(|delta| &delta.cell_changes);
         (all_changes.clone())
             .for_each(|changes| self.cells.apply_assignments(&changes.assignments));
@@ -71,7 +73,7 @@ impl Graph {
             (all_changes.flat_map(|changes| &changes.centroids)).map(|change| change.cell);
         members.update_nodes(
             self,
-            &nodes,
+            nodes,
             refreshed_cells,
             view.compute_target_cell_size(),
         );

@@ -124,6 +124,69 @@ fn check_searches(table: &Table, queries: &[Vector]) -> [usize; 2] {
     code_counts
 }
 
+/// Returns the nearest 10 nodes by a scan of all cells, the candidates within the distance of the last, and
+/// the number of codes that the former has read.
+fn scan_cells(
+    table: &Table,
+    graph: &Graph,
+    pinned: Option<&PinnedGraph>,
+    vector: &[f32],
+) -> (Vec<Neighbor>, Vec<SlotIndex>, usize) {
+    let query = SearchQuery {
+        pinned,
+        ..create_query(vector, RESULT_COUNT, 64)
+    };
+    let scratch = &mut SearchScratch::default();
+    let found = (graph
+        .scan_cells(query, None, &table.vectors, scratch)
+        .unwrap())
+    .to_vec();
+    let (radius, code_count) = (
+        found[RESULT_COUNT - 1].distance,
+        scratch.take_work().code_count,
+    );
+    let candidates = graph.list_cell_range_candidates(query, radius, scratch);
+    (found, candidates.unwrap(), code_count)
+}
+
+/// Checks that scans of all cells miss almost nothing and read few codes, and that a copy of the graph gives
+/// the same results before and after it has encoded its short codes.
+#[track_caller]
+fn check_scans(table: &Table, queries: &[Vector]) {
+    let (live_nodes, copy) = (&table.list_live_nodes(), &copy_graph(table, true));
+    copy.load_cell_members().unwrap();
+    let scan_graph = |graph| {
+        let mut results = (Vec::new(), 0);
+        for vector in queries {
+            let (found, candidates, code_count) = scan_cells(table, graph, None, vector);
+            results.0.push((found, candidates));
+            results.1 += code_count / queries.len();
+        }
+        results
+    };
+    let ((results, code_count), unencoded) = (scan_graph(&table.graph), scan_graph(copy));
+    copy.load_short_codes();
+    let encoded = scan_graph(copy);
+    assert!(results == unencoded.0 && results == encoded.0);
+    let code_counts = [code_count, encoded.1, unencoded.1];
+    assert!(
+        code_count.max(encoded.1) < live_nodes.len() * 2 / 3 && unencoded.1 > live_nodes.len(),
+        "code_counts are {code_counts:?} for {} nodes",
+        live_nodes.len()
+    );
+    let mut missed_counts = [0; 2];
+    for (vector, (found, candidates)) in queries.iter().zip(results) {
+        for hit in &table.rank_exactly(vector, live_nodes)[..RESULT_COUNT] {
+            missed_counts[0] += usize::from(!found.contains(hit));
+            missed_counts[1] += usize::from(!candidates.contains(&hit.node));
+        }
+    }
+    assert!(
+        missed_counts.iter().all(|&count| count <= 2),
+        "missed_counts are {missed_counts:?}"
+    );
+}
+
 struct Clusters {
     generator: Generator,
     centers: Vec<Vector>,
@@ -194,7 +257,9 @@ fn keep_recall_through_an_upgrade_and_a_change_of_the_quantizer() {
     }
     table.finish_pending_work();
     assert_ne!(get_quantizer_hash(), old_hash);
-    check_searches(&table, &new_clusters.generate_vectors(30));
+    let queries = new_clusters.generate_vectors(30);
+    check_searches(&table, &queries);
+    check_scans(&table, &queries);
 }
 
 #[test]
@@ -228,7 +293,12 @@ fn find_isolated_matches_and_keep_the_results_of_a_pinned_version() {
     check_searches(&table, &queries);
     let expected = Vec::from_iter(queries.iter().map(|vector| search_vector(None, vector)));
     let replica = Arc::new(copy_graph(&table, true));
-    replica.load_cell_members().unwrap();
+    replica.load_short_codes();
+    let scan_replica = |pinned| {
+        let results = (queries.iter()).map(|vector| scan_cells(&table, &replica, pinned, vector));
+        Vec::from_iter(results.map(|(found, candidates, _)| (found, candidates)))
+    };
+    let expected_scans = scan_replica(None);
     let pinned = &PinnedGraph::new(replica.clone());
     // These deletes start no sweep, so no slot is reused.
     for deletes in matches[..400].chunks(50) {
@@ -242,6 +312,8 @@ fn find_isolated_matches_and_keep_the_results_of_a_pinned_version() {
         .iter()
         .map(|vector| search_vector(Some(pinned), vector));
     assert_eq!(Vec::from_iter(actual), expected);
+    assert_eq!(scan_replica(Some(pinned)), expected_scans);
+    check_scans(&table, &queries);
 }
 
 /// The nearest 280 matches, which must become stable, lie in the query's cluster.
@@ -253,7 +325,9 @@ fn measure_fewer_codes_than_a_scan_among_separate_clusters() {
     // The first refresh of the cells takes more nodes on more threads.
     let pool = rayon::ThreadPoolBuilder::new().num_threads(32).build();
     let table = pool.unwrap().install(|| clusters.build_table(Metric::L2));
-    let code_counts = check_searches(&table, &clusters.generate_vectors(30));
+    let queries = clusters.generate_vectors(30);
+    check_scans(&table, &queries);
+    let code_counts = check_searches(&table, &queries);
     assert!(
         code_counts[0] < NODE_COUNT / 3 && code_counts[1] < NODE_COUNT / 2,
         "code_counts are {code_counts:?}"

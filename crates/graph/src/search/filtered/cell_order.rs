@@ -18,7 +18,9 @@ pub(super) struct CellOrder {
     /// The inverse of `cells`.
     ranks: Vec<u16>,
     scores: Vec<f32>,
+    /// By cell: the estimate for its centroid.
     distances: Vec<f32>,
+    group_distances: Vec<f32>,
     key_counts: Vec<u32>,
 }
 
@@ -27,6 +29,12 @@ impl CellOrder {
     #[inline]
     pub fn get_rank(&self, cell: CellId) -> usize {
         (self.ranks.get(usize::from(cell))).map_or(self.cells.len() - 1, |&rank| rank.into())
+    }
+
+    /// `cell` must have a centroid.
+    #[inline]
+    pub fn get_distance(&self, cell: CellId) -> f32 {
+        self.distances[usize::from(cell)]
     }
 
     pub fn rank_cells(&mut self, centroids: &Centroids, query: &CodeQuery) {
@@ -48,13 +56,15 @@ impl CellOrder {
             _ => (1.0, 2.0 * RADIUS_FRACTION),
         };
         scores.clear();
+        self.distances.clear();
         centroids.measure_cells(
             query,
-            &mut self.distances,
+            &mut self.group_distances,
             #[inline(always)]
             |distances, radii| {
                 let start = scores.len();
                 scores.extend_from_slice(distances);
+                self.distances.extend_from_slice(distances);
                 for (score, radius) in scores[start..].iter_mut().zip(radii) {
                     let length = match measure {
                         Measure::InnerProduct => 1.0,

@@ -2,27 +2,39 @@
 //!
 //! Invariant: `nearest`, `match_count` and the cells that have been read depend only on the query and
 //! on the pinned version. How the matches are found does not matter, and may differ between nodes: any
-//! superset of them is measured, and a node is verified before it counts.
+//! superset of them is measured, and a node is verified before it counts. The threshold of `cell_pruning`
+//! changes only between two steps, each of which reads whole cells.
 
 use super::MatchSource;
 use super::cell_order::CellOrder;
-use crate::cells::members::{CellMembers, PAGE_ENTRY_COUNT};
+use super::cell_pruning::CellPruning;
+use crate::cells::CellId;
+use crate::cells::members::{CellMembers, PAGE_ENTRY_COUNT, SAMPLE_DIVISORS, is_sampled};
 use crate::cells::table::CellTable;
+use crate::graph::View;
 use crate::search::beam::Candidate;
+use crate::search::frontier::list_set_bits;
 use crate::search::probe::CodeProbe;
+use crate::search::range::list_range_candidates;
 use crate::search::scan::measure_in_blocks;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::iter::repeat_n;
+use std::mem::take;
 use std::ops::Range;
-use vecgraft_distance::{find_values_below, run_vectorized};
+use vecgraft_distance::{CodeQuery, find_values_below, run_vectorized};
 use vecgraft_model::SlotIndex;
 
-/// Matches are counted among one node in this many.
-const SAMPLE_DIVISOR: usize = 64;
-/// A step reads as many cells as have about this many matches, within these bounds.
+/// From this many matches on, they are counted in the sparser sample.
+const MIN_SPARSE_MATCH_COUNT: f64 = 131_072.0;
+/// A step reads as many cells as have about this many matches, or this fraction of those so far, within
+/// these bounds.
 const STEP_MATCH_COUNT: usize = 2048;
+const STEP_DIVISOR: usize = 6;
 const MIN_STEP_CELL_COUNT: usize = 4;
 const MAX_STEP_CELL_COUNT: usize = 256;
+/// Measuring a code costs as much as testing this many short codes.
+const SHORT_CODES_PER_CODE: usize = 4;
 /// Bounds the nodes that are listed together.
 const MAX_GROUP_PAGE_COUNT: usize = 2048;
 /// Candidates are verified once they are this multiple of the width.
@@ -38,11 +50,22 @@ pub(super) struct CellTask<'a, 'b> {
     pub cells: &'a CellTable,
     pub members: &'a CellMembers,
     pub source: &'a mut dyn MatchSource,
-    pub slot_count: u32,
+    pub view: &'a View,
+    pub excluded: Option<SlotIndex>,
+    pub goal: CellGoal,
     /// The length of `CellScan::nearest`.
     pub width: usize,
     /// Listing all matches costs as much as measuring this many codes.
     pub listing_cost: usize,
+}
+
+/// The matches that a scan must not miss.
+#[derive(Clone, Copy)]
+pub(super) enum CellGoal {
+    /// This many nearest ones. `CellScan::nearest` has most of the others.
+    Nearest(usize),
+    /// Those within this radius. `CellScan::nearest` has no distances, and the probe is not lowered.
+    Range(f32),
 }
 
 /// The changed matches and the moved nodes that a scan has learned of.
@@ -61,9 +84,13 @@ pub(crate) struct CellScan {
     pub(super) nearest: Vec<Candidate>,
     /// An estimate of the matches in the cells that have been read.
     pub(super) match_count: usize,
+    pruning: CellPruning,
+    sample_index: usize,
     read_cell_count: usize,
     step_cell_count: usize,
-    measured_count: usize,
+    /// The selected nodes so far, and their cost in codes.
+    selected_count: usize,
+    selected_cost: usize,
     /// Once they have been listed, the matches of the unread cells with their ranks.
     buckets: Vec<Vec<(u32, u16)>>,
     changes: KnownChanges,
@@ -71,19 +98,30 @@ pub(crate) struct CellScan {
     candidates: Vec<Candidate>,
     sampled_nodes: Vec<SlotIndex>,
     pages: Vec<u32>,
+    /// For each of `pages`, the cell that listed it.
+    page_cells: Vec<CellId>,
     masks: Vec<u64>,
+    sampled_masks: Vec<u64>,
+    verified_candidates: Vec<(CellId, Candidate)>,
     nodes: Vec<u32>,
     verified_nodes: Vec<SlotIndex>,
     distances: Vec<f32>,
 }
 
 impl CellScan {
-    /// Call it after `order.rank_cells`.
-    pub(super) fn start_scan(&mut self) {
+    /// Call it after `order.rank_cells` for `query`, whose filter has about `match_count` matches.
+    pub(super) fn start_scan(&mut self, query: &CodeQuery, goal: CellGoal, match_count: f64) {
+        let radius = match goal {
+            CellGoal::Range(radius) => Some(radius),
+            CellGoal::Nearest(_) => None,
+        };
+        self.pruning.start_scan(query, radius);
+        self.sample_index = usize::from(match_count >= MIN_SPARSE_MATCH_COUNT);
+        (self.selected_count, self.selected_cost) = (0, 0);
         self.nearest.clear();
         self.changes = KnownChanges::default();
         self.buckets.clear();
-        (self.match_count, self.read_cell_count, self.measured_count) = (0, 0, 0);
+        (self.match_count, self.read_cell_count) = (0, 0);
         self.step_cell_count = MIN_STEP_CELL_COUNT;
     }
 
@@ -101,62 +139,86 @@ impl CellScan {
 
     /// Reads further cells until all that have been read have about `match_count` matches.
     pub(super) fn read_cells(&mut self, task: &mut CellTask, match_count: usize) {
-        while self.match_count < match_count && !self.is_complete() {
+        while self.match_count < match_count && !self.is_complete() && !task.source.has_failed() {
+            if let CellGoal::Nearest(count) = task.goal
+                && self.nearest.len() == task.width
+            {
+                (self.pruning).update_threshold(task.probe, &self.nearest[..count]);
+            }
             let start = self.read_cell_count;
             let ranks = start..self.order.cells.len().min(start + self.step_cell_count);
-            let wasted_count = self.measured_count.saturating_sub(2 * self.match_count);
-            if self.buckets.is_empty() && wasted_count > task.listing_cost / WASTE_DIVISOR {
+            let wasted_count = self.selected_count.saturating_sub(2 * self.match_count);
+            let wasted_cost =
+                wasted_count as f64 / self.selected_count as f64 * self.selected_cost as f64;
+            if self.buckets.is_empty() && wasted_cost as usize > task.listing_cost / WASTE_DIVISOR {
                 self.list_matches(task);
             }
             match self.buckets.is_empty() {
                 true => self.measure_pages(task, &ranks),
                 false => self.measure_buckets(task, &ranks),
             }
+            self.verify_candidates(task, &ranks);
             self.sampled_nodes.sort_unstable();
             self.sampled_nodes.dedup();
             task.retain_matches(&self.order, &ranks, &mut self.sampled_nodes);
-            let new_count = self.sampled_nodes.drain(..).count() * SAMPLE_DIVISOR;
+            let new_count =
+                self.sampled_nodes.drain(..).count() * SAMPLE_DIVISORS[self.sample_index] as usize;
             (self.read_cell_count, self.match_count) = (ranks.end, self.match_count + new_count);
-            self.step_cell_count = (ranks.len() * STEP_MATCH_COUNT
-                / new_count.max(STEP_MATCH_COUNT / 2))
-            .clamp(MIN_STEP_CELL_COUNT, MAX_STEP_CELL_COUNT);
+            let step_count = STEP_MATCH_COUNT.max(self.match_count / STEP_DIVISOR);
+            self.step_cell_count = (ranks.len() * step_count / new_count.max(step_count / 2))
+                .clamp(MIN_STEP_CELL_COUNT, MAX_STEP_CELL_COUNT);
         }
-        self.verify_candidates(task, self.read_cell_count);
     }
 
     fn measure_pages(&mut self, task: &mut CellTask, ranks: &Range<usize>) {
-        let mut all_pages = std::mem::take(&mut self.pages);
-        (task.members).list_pages(&self.order.cells[ranks.clone()], &mut all_pages);
-        for pages in all_pages.chunks(MAX_GROUP_PAGE_COUNT) {
+        let (mut all_pages, mut all_cells) = (take(&mut self.pages), take(&mut self.page_cells));
+        all_cells.clear();
+        let add_cell = |cell, page_count| all_cells.extend(repeat_n(cell, page_count));
+        (task.members).list_pages(&self.order.cells[ranks.clone()], &mut all_pages, add_cell);
+        let groups = all_pages.chunks_mut(MAX_GROUP_PAGE_COUNT);
+        for (pages, cells) in groups.zip(all_cells.chunks_mut(MAX_GROUP_PAGE_COUNT)) {
             self.masks.clear();
             self.masks.resize(pages.len(), u64::MAX);
             (task.source).select_entries(task.members, pages, &mut self.masks);
             run_vectorized(
                 #[inline(always)]
-                || {
-                    (task.members).append_nodes(
-                        pages,
-                        &self.masks,
-                        task.slot_count,
-                        &mut self.nodes,
-                    )
-                },
+                || self.append_page_nodes(task, pages, cells),
             );
             self.measure_nodes(task, ranks);
         }
-        self.pages = all_pages;
+        (self.pages, self.page_cells) = (all_pages, all_cells);
         self.append_changed_nodes(task, ranks);
         self.measure_nodes(task, ranks);
+    }
+
+    /// Appends the nodes that `masks` select, if they are in the sample or may be within the threshold.
+    #[inline(always)]
+    fn append_page_nodes(&mut self, task: &CellTask, pages: &mut [u32], cells: &mut [CellId]) {
+        let (masks, mut count) = (&mut self.masks[..pages.len()], 0);
+        for index in 0..pages.len() {
+            let mask = masks[index];
+            (pages[count], cells[count], masks[count]) = (pages[index], cells[index], mask);
+            count += usize::from(mask != 0);
+            self.selected_count += mask.count_ones() as usize;
+        }
+        let (pages, cells, masks) = (&pages[..count], &cells[..count], &mut masks[..count]);
+        (task.members).select_samples(self.sample_index, (pages, masks), &mut self.sampled_masks);
+        let tested_count =
+            (self.pruning).prune_pages((task.view, task.probe), &self.order, (pages, cells), masks);
+        self.selected_cost += tested_count / SHORT_CODES_PER_CODE;
+        (masks.iter_mut().zip(&self.sampled_masks)).for_each(|(mask, sampled)| *mask |= sampled);
+        (task.members).append_nodes(pages, masks, task.get_slot_count(), &mut self.nodes);
     }
 
     /// The pages of `ranks` may have lacked the nodes that have changed since the pinned version. Each of
     /// those is examined once, so a step's cost does not grow with the age of that version.
     fn append_changed_nodes(&mut self, task: &mut CellTask, ranks: &Range<usize>) {
         let (rows, changes) = (task.probe.rows, &mut self.changes);
+        let slot_count = task.get_slot_count();
         (task.source).append_changed_matches(changes.match_count, &mut self.nodes);
         changes.match_count += self.nodes.len();
         let mut add_node = |node, cell| {
-            if node < task.slot_count {
+            if node < slot_count {
                 (changes.unread_nodes).push(Reverse((self.order.get_rank(cell), node)));
             }
         };
@@ -175,7 +237,7 @@ impl CellScan {
     }
 
     fn list_matches(&mut self, task: &mut CellTask) {
-        let rows = task.probe.rows;
+        let (rows, slot_count) = (task.probe.rows, task.get_slot_count());
         self.buckets.resize(
             self.order.cells.len().div_ceil(BUCKET_CELL_COUNT),
             Vec::new(),
@@ -186,7 +248,7 @@ impl CellScan {
                 .zip(rows.read_cells(task.cells, nodes.iter().map(|node| node.0)))
             {
                 let rank = self.order.get_rank(cell);
-                if node.0 < task.slot_count {
+                if node.0 < slot_count {
                     self.buckets[rank / BUCKET_CELL_COUNT].push((node.0, rank as u16));
                 }
             }
@@ -194,7 +256,7 @@ impl CellScan {
     }
 
     fn measure_buckets(&mut self, task: &mut CellTask, ranks: &Range<usize>) {
-        let buckets = std::mem::take(&mut self.buckets);
+        let buckets = take(&mut self.buckets);
         let indexes = ranks.start / BUCKET_CELL_COUNT..ranks.end.div_ceil(BUCKET_CELL_COUNT);
         for matches in buckets[indexes]
             .iter()
@@ -218,36 +280,36 @@ impl CellScan {
 
     /// Empties `nodes` into `candidates` and `sampled_nodes`.
     fn measure_nodes(&mut self, task: &mut CellTask, ranks: &Range<usize>) {
-        let bound = self.compute_bound(task.width);
-        measure_in_blocks(
-            task.probe,
-            &self.nodes,
-            &mut self.distances,
-            #[inline(always)]
-            |nodes, distances| {
-                let mut bits = find_values_below(distances, bound);
-                while bits != 0 {
-                    let index = bits.trailing_zeros() as usize;
-                    self.candidates
-                        .push(Candidate::new(nodes[index], distances[index]));
-                    bits &= bits - 1;
-                }
-                for &node in nodes {
-                    if node.wrapping_mul(0x9e37_79b1) <= u32::MAX / SAMPLE_DIVISOR as u32 {
-                        self.sampled_nodes.push(SlotIndex(node));
+        let (bound, sample_index) = (self.compute_bound(task.width), self.sample_index);
+        let nodes = self.nodes.iter().copied();
+        let sampled_nodes = nodes.clone().filter(|&node| is_sampled(node, sample_index));
+        self.sampled_nodes.extend(sampled_nodes.map(SlotIndex));
+        match task.goal {
+            CellGoal::Range(radius) => (self.candidates).extend(
+                list_range_candidates(*task.probe, nodes, radius)
+                    .map(|node| Candidate::new(node, 0.0)),
+            ),
+            CellGoal::Nearest(_) => measure_in_blocks(
+                task.probe,
+                &self.nodes,
+                &mut self.distances,
+                #[inline(always)]
+                |nodes, distances| {
+                    for index in list_set_bits(find_values_below(distances, bound)) {
+                        (self.candidates).push(Candidate::new(nodes[index], distances[index]));
                     }
-                }
-            },
-        );
-        self.measured_count += self.nodes.drain(..).count();
+                },
+            ),
+        }
+        self.selected_cost += self.nodes.drain(..).count();
         if self.candidates.len() > CANDIDATES_PER_WIDTH * task.width {
-            self.verify_candidates(task, ranks.end);
+            self.verify_candidates(task, ranks);
         }
     }
 
     /// Empties `candidates` into `nearest`. It verifies the nearest first, which spares it most others.
-    fn verify_candidates(&mut self, task: &mut CellTask, cell_count: usize) {
-        let (mut length, ranks) = (task.width, &(0..cell_count));
+    fn verify_candidates(&mut self, task: &mut CellTask, ranks: &Range<usize>) {
+        let mut length = task.width;
         while !self.candidates.is_empty() {
             length = length.min(self.candidates.len());
             self.candidates.select_nth_unstable(length - 1);
@@ -259,14 +321,17 @@ impl CellScan {
                     .map(|one| SlotIndex(one.get_node())),
             );
             task.retain_matches(&self.order, ranks, nodes);
-            let mut nodes = nodes.iter().peekable();
-            let is_verified =
-                |one: &Candidate| nodes.next_if(|node| node.0 == one.get_node()).is_some();
-            merge_candidates(
-                &mut self.nearest,
-                self.candidates.drain(..length).filter(is_verified),
-                task.width,
-            );
+            let cells = (task.probe.rows).read_cells(task.cells, nodes.iter().map(|node| node.0));
+            let mut matches = nodes.iter().zip(cells).peekable();
+            let add_cell = |one: Candidate| {
+                let (_, cell) = matches.next_if(|(node, _)| node.0 == one.get_node())?;
+                Some((cell, one))
+            };
+            let verified = &mut self.verified_candidates;
+            verified.extend(self.candidates.drain(..length).filter_map(add_cell));
+            (self.pruning).retain_candidates((task.view, task.probe), &self.order, verified);
+            let verified = verified.drain(..).map(|(_, candidate)| candidate);
+            merge_candidates(&mut self.nearest, verified, task.width);
             if let Some(last) = self.nearest.get(task.width - 1) {
                 self.candidates.retain(|candidate| candidate < last);
             }
@@ -291,6 +356,10 @@ pub(super) fn merge_candidates(
 }
 
 impl CellTask<'_, '_> {
+    fn get_slot_count(&self) -> u32 {
+        self.view.header.counts.slot_count
+    }
+
     /// Keeps the live matches whose cells have one of `ranks`.
     fn retain_matches(
         &mut self,
@@ -306,6 +375,7 @@ impl CellTask<'_, '_> {
         nodes.retain(|node| {
             (cells.next()).is_some_and(|cell| ranks.contains(&order.get_rank(cell)))
                 && rows.is_live(node.0)
+                && Some(*node) != self.excluded
         });
         if !nodes.is_empty() {
             self.source.retain_nodes(nodes);

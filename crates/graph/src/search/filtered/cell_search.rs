@@ -5,23 +5,29 @@
 //! centroids. The work of a round grows until the nearest matches are stable. A few matches that neither
 //! leads to leave them stable too, so `trust` judges the result.
 
-use super::cell_scan::{CellScan, CellTask, merge_candidates};
+use super::cell_scan::{CellGoal, CellScan, CellTask, merge_candidates};
 use super::{FilterSize, MatchSource};
+use crate::codes::CodeTable;
+use crate::graph::View;
 use crate::search::beam::{BeamLimits, Candidate};
 use crate::search::traversal::{Routing, Traversal};
 use crate::search::{MAX_MARGIN, Neighbor, NodeFilter, SearchMethod, SearchQuery, SearchScratch};
-use crate::{Graph, VectorSource};
+use crate::{CellMembers, Graph, VectorSource};
 use vecgraft_model::SlotIndex;
+use vecgraft_model::cancellation::check_cancellation;
 
 /// Two rounds double the work.
 const ROUND_GROWTH: f64 = std::f64::consts::SQRT_2;
 /// For this many matches that a search reads from cells, it checks one of the nearest nodes that links
 /// have led to, and expands it if it matches. So links get little work if they rarely lead to matches.
-const MATCHES_PER_EXPANSION: usize = 32;
+const MATCHES_PER_EXPANSION: usize = 96;
 /// The last doubling of the work must have found none of this many nearest matches.
 const STABLE_HIT_COUNT: usize = 10;
 /// If the ranking refutes its candidates, a search is repeated with this many times as many.
 const RETRY_WIDTH_FACTOR: usize = 8;
+/// Short codes save a range nothing once it has this fraction of the nodes. The count bounds its memory.
+const RANGE_DIVISOR: usize = 16;
+const MAX_RANGE_COUNT: usize = 1 << 17;
 
 struct SourceFilter<'a>(&'a mut dyn MatchSource);
 
@@ -30,6 +36,25 @@ impl NodeFilter for SourceFilter<'_> {
         if !nodes.is_empty() {
             self.0.retain_nodes(nodes);
         }
+    }
+}
+
+/// The source of a scan without a filter, which never lists its matches.
+struct AllNodes;
+
+impl NodeFilter for AllNodes {
+    fn retain_nodes(&mut self, _: &mut Vec<SlotIndex>) {}
+}
+
+impl MatchSource for AllNodes {
+    fn select_entries(&mut self, _: &CellMembers, _: &[u32], _: &mut [u64]) {}
+
+    fn append_changed_matches(&mut self, _: usize, _: &mut Vec<u32>) {}
+
+    fn visit_matches(&mut self, _: &mut dyn FnMut(&[SlotIndex])) {}
+
+    fn has_failed(&self) -> bool {
+        check_cancellation().is_err()
     }
 }
 
@@ -44,30 +69,131 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> Option<&'s [Neighbor]> {
+        self.find_in_cells(
+            query,
+            (source, size),
+            SearchMethod::CellSearch,
+            vectors,
+            scratch,
+        )
+        .then_some(&scratch.ranking.neighbors)
+    }
+
+    /// Like `search_cells`, but it reads all cells and no link, so only the errors of short codes can hide
+    /// a result. If the codes cannot rank the nodes, the ranking keeps the best hits that it has.
+    pub fn scan_cells<'s>(
+        &self,
+        query: SearchQuery<'_>,
+        filter: Option<(&mut dyn MatchSource, &FilterSize)>,
+        vectors: &dyn VectorSource,
+        scratch: &'s mut SearchScratch,
+    ) -> Option<&'s [Neighbor]> {
+        let method = SearchMethod::CodeScan;
+        match filter {
+            Some(filter) => self.find_in_cells(query, filter, method, vectors, scratch),
+            None => {
+                let filter = (&mut AllNodes as _, &self.describe_all_nodes(query));
+                self.find_in_cells(query, filter, method, vectors, scratch)
+            }
+        }
+        .then_some(&scratch.ranking.neighbors)
+    }
+
+    /// Lists, in ascending order, the live nodes that their short codes and their codes allow within
+    /// `radius`. Returns `None` if the graph has no cells, or if those nodes are too many.
+    pub fn list_cell_range_candidates(
+        &self,
+        query: SearchQuery<'_>,
+        radius: f32,
+        scratch: &mut SearchScratch,
+    ) -> Option<Vec<SlotIndex>> {
         let (view, rows) = (self.read_view(query.pinned), self.read_rows(query.pinned));
-        let codes = (view.codes.as_ref())
-            .filter(|_| view.cells.centroids.get_cell_count() > 0 && query.result_count > 0)?;
+        let (codes, members) = self.rank_cells(query, &view, SearchMethod::CodeScan, scratch)?;
+        let (scan, goal) = (&mut scratch.cell_scan, CellGoal::Range(radius));
+        let live_count = view.header.counts.live_count;
+        scan.start_scan(&scratch.code.query, goal, live_count.into());
+        let task = &mut CellTask {
+            probe: &mut scratch.code.create_probe(rows, codes),
+            cells: &self.cells,
+            members,
+            source: &mut AllNodes,
+            view: &view,
+            excluded: query.excluded,
+            goal,
+            width: MAX_RANGE_COUNT.min(live_count as usize / RANGE_DIVISOR + 1),
+            listing_cost: usize::MAX,
+        };
+        while !scan.is_complete() && scan.nearest.len() < task.width && !task.source.has_failed() {
+            scan.read_cells(task, scan.match_count + 1);
+        }
+        let nodes = std::mem::take(&mut scan.nearest).into_iter();
+        (nodes.len() < task.width).then(|| nodes.map(|one| SlotIndex(one.get_node())).collect())
+    }
+
+    fn describe_all_nodes(&self, query: SearchQuery<'_>) -> FilterSize {
+        let match_count = f64::from(self.read_view(query.pinned).header.counts.live_count);
+        FilterSize {
+            match_count,
+            listed_count: f64::INFINITY,
+            selected_count: match_count,
+            check_count: 0,
+        }
+    }
+
+    /// Prepares the query and the order of the cells. Returns `None` if the graph has no cells.
+    fn rank_cells<'a>(
+        &'a self,
+        query: SearchQuery<'_>,
+        view: &'a View,
+        method: SearchMethod,
+        scratch: &mut SearchScratch,
+    ) -> Option<(&'a CodeTable, &'a CellMembers)> {
+        let codes = (view.codes.as_ref()).filter(|_| view.cells.centroids.get_cell_count() > 0)?;
         let members = self.get_cell_members()?;
-        self.prepare_query(&view, query.vector, self.config.metric, scratch);
-        scratch.work.record_method(SearchMethod::CellSearch);
+        self.prepare_query(view, query.vector, self.config.metric, scratch);
+        scratch.work.record_method(method);
         let order = &mut scratch.cell_scan.order;
         order.rank_cells(&view.cells.centroids, &scratch.code.query);
         scratch.work.code_count += order.cells.len();
+        Some((codes, members))
+    }
+
+    /// Returns whether the ranking has the results. The `method` `CodeScan` reads all cells.
+    fn find_in_cells(
+        &self,
+        query: SearchQuery<'_>,
+        (source, size): (&mut dyn MatchSource, &FilterSize),
+        method: SearchMethod,
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+    ) -> bool {
+        let (view, rows) = (self.read_view(query.pinned), self.read_rows(query.pinned));
+        let tables =
+            (query.result_count > 0).then(|| self.rank_cells(query, &view, method, scratch));
+        let Some((codes, members)) = tables.flatten() else {
+            return false;
+        };
         for width_factor in [1, RETRY_WIDTH_FACTOR] {
             let (scan, traversal) = (&mut scratch.cell_scan, &mut scratch.traversal);
             let width = query.get_scan_width().saturating_mul(width_factor);
-            scan.start_scan();
+            let goal = CellGoal::Nearest(query.result_count.saturating_mul(width_factor));
+            scan.start_scan(&scratch.code.query, goal, size.match_count);
             scratch.code.visit_lowered_probe(rows, codes, |probe| {
                 let task = &mut CellTask {
                     probe,
                     cells: &self.cells,
                     members,
                     source,
-                    slot_count: view.header.counts.slot_count,
+                    view: &view,
+                    excluded: query.excluded,
+                    goal,
                     width,
                     listing_cost: (size.estimate_listing_cost() + size.match_count) as usize,
                 };
-                run_rounds(scan, traversal, task, query, size);
+                match method {
+                    SearchMethod::CodeScan => scan.read_cells(task, usize::MAX),
+                    _ => run_rounds(scan, traversal, task, query, size),
+                }
             });
             scan.release_buckets();
             std::mem::swap(&mut scratch.scan.candidates, &mut scan.nearest);
@@ -87,11 +213,11 @@ impl Graph {
                     probe,
                 );
                 if self.measure_selected(query, vectors, scratch) || source.has_failed() {
-                    return Some(&scratch.ranking.neighbors);
+                    return true;
                 }
             }
         }
-        None
+        false
     }
 }
 

@@ -5,6 +5,7 @@
 //! `journal/cells.md` has the measurements behind the constants.
 
 mod cell_order;
+mod cell_pruning;
 mod cell_scan;
 mod cell_search;
 mod cost;
