@@ -42,7 +42,7 @@ class Thread:
         expected = {
             "Commit": [(normal_niceness, HAS_TIME_SLICES)],
             "Normal": [(normal_niceness, False)],
-            "Background": [(background_niceness, False)],
+            "Background": [(background_niceness, HAS_TIME_SLICES)],
             "Inherited": [(normal_niceness, False), (background_niceness, False)],
         }
         return (self.niceness, self.has_short_time_slice) in expected.get(priority, [])

@@ -38,6 +38,8 @@ pub(crate) struct Context {
     pub leadership_observer: OnceLock<Box<dyn Fn() + Send + Sync>>,
     pub holders: HolderService,
     pub searches_per_second: AtomicU64,
+    /// See [`Node::set_utilization_reader`](crate::Node::set_utilization_reader).
+    pub read_utilization: OnceLock<Box<dyn Fn() -> f32 + Send + Sync>>,
     /// Runs the stream and topology tasks. Consensus has its own runtime.
     pub runtime: Handle,
     pub shutdown: CancellationToken,

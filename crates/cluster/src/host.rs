@@ -116,6 +116,10 @@ impl TransferHost for NodeHost {
         self.context.topology.upstream.is_in_transit()
     }
 
+    fn get_search_utilization(&self) -> f32 {
+        (self.context.read_utilization.get()).map_or(0.0, |read_utilization| read_utilization())
+    }
+
     fn get_stream_lag(&self) -> Duration {
         let commit_index = self.context.log.get_bounds().commit_index;
         self.context.topology.get_stream_lag(commit_index)

@@ -183,6 +183,14 @@ impl Node {
         self.context.list_voters().len()
     }
 
+    /// The second stage of a sync yields while `read_utilization` reports busy event loops. It must not block.
+    pub fn set_utilization_reader(
+        &self,
+        read_utilization: impl Fn() -> f32 + Send + Sync + 'static,
+    ) {
+        let _ = (self.context.read_utilization).set(Box::new(read_utilization));
+    }
+
     /// Sets the rate in this node's status.
     pub fn set_searches_per_second(&self, rate: u64) {
         self.context.searches_per_second.store(rate, Relaxed);

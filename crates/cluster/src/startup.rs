@@ -100,6 +100,7 @@ impl Node {
             leadership_observer: Default::default(),
             holders: holders::HolderService::start()?,
             searches_per_second: Default::default(),
+            read_utilization: Default::default(),
             runtime: roles::REPLICATION.start_runtime()?,
             shutdown: Default::default(),
             consensus: OnceLock::new(),

@@ -132,6 +132,8 @@ async fn start_node(options: &ServerOptions, settings: Settings) -> anyhow::Resu
             observing_server.won_election_count.fetch_add(1, Relaxed);
         }
     });
+    let loaded_server = server.clone();
+    (server.node).set_utilization_reader(move || loaded_server.admission.get_load().utilization);
     tokio::spawn(sentinel::publish_events(server.clone()));
     tokio::spawn(watch_resident_memory(server.clone()));
     tokio::spawn(shut_down_at_fatal_error(server.clone()));

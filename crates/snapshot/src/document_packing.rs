@@ -164,12 +164,19 @@ impl DocumentPacker {
         }
         chunk.clear();
         let columns = std::iter::once(&mut self.entries).chain(&mut self.columns);
-        Vec::from_iter(columns.filter(|column| !column.is_empty()).map(|column| {
+        for column in columns.filter(|column| !column.is_empty()) {
             push_string(chunk, column);
             column.clear();
-            chunk.len()
-        }))
+        }
+        list_column_ends(chunk)
     }
+}
+
+/// Returns the offset at which each column of a valid packed chunk ends.
+pub fn list_column_ends(packed: &[u8]) -> Vec<usize> {
+    let mut rest = packed;
+    let take_column = || take_string(&mut rest).map(|_| packed.len() - rest.len());
+    std::iter::from_fn(take_column).collect()
 }
 
 /// Appends the chunk that [`DocumentPacker::pack_chunk`] received. Returns `None` if `packed` is malformed.

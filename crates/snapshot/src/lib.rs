@@ -39,7 +39,7 @@ mod sections;
 
 pub use adopt::{AdoptGraph, LinkLoader};
 pub use chunk::ChunkId;
-pub use document_packing::{DocumentPacker, unpack_documents};
+pub use document_packing::{DocumentPacker, list_column_ends, unpack_documents};
 pub use error::SnapshotError;
 pub use export::{ExportSnapshot, VectorTableHandle};
 pub use graph_header::GraphHeader;

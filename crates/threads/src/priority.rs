@@ -4,7 +4,7 @@
 use std::io;
 
 /// The shortest that Linux grants.
-const COMMIT_TIME_SLICE_NANOSECONDS: u64 = 100_000;
+const SHORT_TIME_SLICE_NANOSECONDS: u64 = 100_000;
 /// Gives each thread a quarter of a contended core. A fetch has up to one connection for each core, so that
 /// is the share of a sync on a saturated node. A link of 10 Gbit/s needs one to three cores on each end.
 const BACKGROUND_NICENESS_INCREMENT: i32 = 5;
@@ -20,7 +20,8 @@ pub(crate) enum Priority {
     Commit,
     /// Searches, and all work that takes a lock that `apply` needs.
     Normal,
-    /// Irreversible. The thread must hold no such lock for longer than a few instructions.
+    /// Irreversible. The thread must hold no such lock for longer than a few instructions. It has the short
+    /// time slice too: it sleeps for each socket buffer, and would then wait for a whole slice of a search.
     Background,
     /// Does part of its creator's work: `Background` if the creator is, and otherwise `Normal`.
     Inherited,
@@ -46,8 +47,8 @@ pub(crate) fn set_time_slice(priority: Priority) -> io::Result<()> {
         unsafe { libc::syscall(libc::SYS_sched_getattr, 0, &raw mut attributes, size, 0) };
     if code == 0 && attributes.sched_policy == libc::SCHED_OTHER as u32 {
         // Zero selects the kernel's default.
-        attributes.sched_runtime =
-            COMMIT_TIME_SLICE_NANOSECONDS * u64::from(priority == Priority::Commit);
+        let is_short = matches!(priority, Priority::Commit | Priority::Background);
+        attributes.sched_runtime = SHORT_TIME_SLICE_NANOSECONDS * u64::from(is_short);
         // SAFETY: The kernel reads `attributes.size` bytes, which it has set to at most `size`.
         code = unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
     }

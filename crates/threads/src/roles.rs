@@ -55,8 +55,9 @@ pub const ALLOCATOR: Role = Role("allocator", Normal, Fixed(1));
 pub const LOG_OUTPUT: Role = Role("log-output", Normal, Dynamic);
 /// Creates the threads that a `Background` thread asks for.
 pub(crate) const SPAWNER: Role = Role("spawner", Normal, Fixed(1));
-/// Copies documents for a sync under the publish lock, on half of the cores and at most 8.
-pub const TRANSFER_EXPORT: Role = Role("transfer-export", Normal, PerCore(|n| n.div_ceil(2).min(8)));
+/// Copies documents for a sync under the publish lock, on half of the cores and at most 8. It sleeps whenever
+/// `apply` has that lock, so it must preempt searches.
+pub const TRANSFER_EXPORT: Role = Role("transfer-export", Commit, PerCore(|n| n.div_ceil(2).min(8)));
 /// One incoming connection, which sends a manifest or graph headers, or becomes `TRANSFER_DONOR`.
 /// A chunk stays in one core's cache, and blocking delays no other connection.
 pub const TRANSFER_SERVE: Role = Role("transfer-serve", Normal, Dynamic);

@@ -140,17 +140,22 @@ async fn send_part(
     request: &PartRequest,
     buffer: &mut Vec<u8>,
 ) -> Result<(), TransferError> {
-    let chunk = (source.check_availability()).and_then(|()| read_part(source, request, buffer));
-    source
-        .receiver
-        .record_chunk(request.chunk_index, buffer.len());
+    let recent_part = (source.get_member()).and_then(|own| own.recent_parts.find_part(request));
+    let chunk = source
+        .check_availability()
+        .and_then(|()| match &recent_part {
+            Some((header, _)) => Ok(*header),
+            None => read_part(source, request, buffer),
+        });
+    let bytes = recent_part.as_ref().map_or(&buffer[..], |(_, own)| own);
+    (source.receiver).record_chunk(request.chunk_index, bytes.len());
     let reply = ChunkReply {
         announced_indexes: source.take_announcement((request.needs_offer && chunk.is_ok()).into()),
         chunk: chunk.clone().map(Some),
     };
     connection.send_unless_idle(&reply, SEND_TIMEOUT).await?;
     let ChunkHeader::LargeDocument(document) = chunk? else {
-        return send_chunk_bytes(connection, buffer).await;
+        return send_chunk_bytes(connection, bytes).await;
     };
     let read_slice = |offset, buffer: &mut Vec<u8>| {
         let part = ChunkPart {

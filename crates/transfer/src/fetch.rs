@@ -6,6 +6,7 @@ use crate::join::JoinedSwarm;
 use crate::member::Member;
 use crate::planning::RELAY_TIME_DIVISOR;
 use crate::planning::connection_budget::ConnectionBudget;
+use crate::planning::search_priority::SearchPriority;
 use crate::planning::sources::Demand;
 use crate::planning::stream_priority::StreamPriority;
 use crate::protocol::{RECEIVE_TIMEOUT, describe_content};
@@ -74,6 +75,7 @@ impl Fetch {
         self.log_completion();
         self.relay_last_chunks().await;
         self.member.departure.cancel();
+        self.member.recent_parts.clear_parts();
         let mut sink = self.member.sink.write();
         Ok(std::mem::replace(&mut *sink, ChunkSink::Finished))
     }
@@ -85,17 +87,24 @@ impl Fetch {
         let (mut last_log_time, mut next_list_time) = (Instant::now(), Instant::now());
         let is_first_stage = matches!(*member.sink.read(), ChunkSink::Snapshot(_));
         let mut stream_priority = StreamPriority::default();
+        let mut search_priority = SearchPriority::new(vecgraft_threads::get_core_count());
+        let mut last_sample = (0, Instant::now());
         while !member.schedule.lock().is_complete() {
             if let Some(error) = member.load_error.lock().take() {
                 return Err(error);
             }
             let (host, now) = (&self.transfer.host, Instant::now());
+            let wire_bytes = member.wire_bytes.load(Relaxed);
+            let (last_bytes, last_time) = std::mem::replace(&mut last_sample, (wire_bytes, now));
+            let (utilization, received_bytes) =
+                (host.get_search_utilization(), wire_bytes - last_bytes);
             let is_yielding = member.manifest.is_vectors_only()
-                && stream_priority.must_yield(
-                    host.get_stream_lag(),
-                    host.is_stream_in_transit(),
-                    now,
-                );
+                && search_priority.must_yield(utilization, received_bytes, now - last_time)
+                    | stream_priority.must_yield(
+                        host.get_stream_lag(),
+                        host.is_stream_in_transit(),
+                        now,
+                    );
             member.is_yielding.store(is_yielding, Relaxed);
             if member.has_progress.swap(false, Relaxed) || is_yielding {
                 (idle_duration, stall_duration) = Default::default();
@@ -120,6 +129,8 @@ impl Fetch {
                     stall_duration = Duration::ZERO;
                 }
             }
+            let has_several_donors = member.sources.lock().has_several_donors();
+            member.schedule.lock().has_several_donors = has_several_donors;
             let backlog_count = member.schedule.lock().count_backlog();
             self.open_connections(Demand {
                 connection_count: budget.get_count(),

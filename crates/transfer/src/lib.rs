@@ -8,8 +8,8 @@
 //! A sync has two *stages*, each with its own swarm. The first loads everything that a traversal
 //! reads, and the second the full-precision vectors.
 //!
-//! Every connection has its own thread and at most one chunk buffer; nothing else is buffered. This
-//! crate knows nothing of what a chunk holds, and does not move log entries.
+//! Every connection has its own thread and at most one chunk buffer, and a member keeps a few recent chunks.
+//! This crate knows nothing of what a chunk holds, and does not move log entries.
 
 mod adoption;
 mod buffer_pool;
@@ -25,6 +25,7 @@ mod packing;
 mod planning;
 mod protocol;
 mod receive_window;
+mod recent_parts;
 mod scrub;
 mod second_stage;
 mod serve;

@@ -9,6 +9,7 @@ use crate::planning::schedule::Schedule;
 use crate::planning::sources::Sources;
 use crate::planning::{SourceIndex, SourceRole, SwarmId};
 use crate::protocol::{JoinGrant, PartRequest, ReadGrant};
+use crate::recent_parts::RecentParts;
 use crate::sink::ChunkSink;
 use crate::unfair_mutex::UnfairMutex;
 use parking_lot::{Mutex, RwLock};
@@ -56,7 +57,7 @@ pub struct Member {
     pub busy_duration: UnfairMutex<Duration>,
     /// As of the last tick, the fetch waits for the link more than for a core on either end.
     pub is_link_limited: AtomicBool,
-    /// As of the last tick, no further chunk may be requested, because the stream needs the link.
+    /// As of the last tick, no further chunk may be requested, because the stream needs the link or searches the cores.
     pub is_yielding: AtomicBool,
     pub last_error: UnfairMutex<String>,
     /// A failure to load a chunk that arrived intact. It ends the fetch.
@@ -68,6 +69,7 @@ pub struct Member {
     /// Ends the connections on which this node receives.
     pub receive_cancellation: CancellationToken,
     pub relay_buffers: BufferPool<u8>,
+    pub recent_parts: RecentParts,
     pub unpacking_buffers: BufferPool<u32>,
     /// Held while a large document is in memory twice: as it arrived, and in the store.
     pub large_document_lock: Mutex<()>,
@@ -91,6 +93,7 @@ impl Member {
         let departure = CancellationToken::new();
         Self {
             swarm_id: grant.swarm_id,
+            recent_parts: RecentParts::new(manifest.get_total_bytes()),
             manifest,
             chunk_ids,
             start_time: now,

@@ -33,6 +33,8 @@ pub trait TransferHost: Send + Sync {
     fn get_stream_lag(&self) -> Duration;
     /// Returns whether a message of the stream has begun to arrive and is incomplete.
     fn is_stream_in_transit(&self) -> bool;
+    /// Returns the share of their time for which the event loops have lately been busy.
+    fn get_search_utilization(&self) -> f32;
 }
 
 pub struct Transfer {

@@ -4,13 +4,13 @@
 //! connection goes to another one.
 
 use crate::TransferError;
-use crate::compression::decompress_sections;
+use crate::compression::{compress_sections, decompress_sections};
 use crate::large_document::receive_large_document;
 use crate::member::Member;
 use crate::packing::{is_packable, unpack_chunk};
 use crate::planning::{SourceIndex, SourceRole};
 use crate::protocol::{
-    ChunkHeader, ChunkReply, ChunkRequest, Hello, PartRequest, RECEIVE_TIMEOUT, ReadReply,
+    ChunkHeader, ChunkReply, ChunkRequest, Hello, PartRequest, Payload, RECEIVE_TIMEOUT, ReadReply,
     receive_chunk_bytes,
 };
 use crate::receive_window::ReceiveWindow;
@@ -233,6 +233,9 @@ impl<'a> Worker<'a> {
                     }
                     None => load_packed_part(member, request, self.role, bounds, bytes)?,
                 }
+                if matches!(request.chunk_id, ChunkId::KeyRange { .. }) {
+                    keep_for_peers(member, request, self.role, header, bytes)?;
+                }
                 if self.role == SourceRole::Relay {
                     member.relay_buffers.return_buffer(std::mem::take(buffer));
                 }
@@ -241,6 +244,39 @@ impl<'a> Worker<'a> {
         *member.busy_duration.lock() += header_delay + load_time.elapsed();
         Ok(())
     }
+}
+
+/// The first member that receives a key range compresses it, once for the whole swarm.
+fn keep_for_peers(
+    member: &Member,
+    request: &PartRequest,
+    role: SourceRole,
+    header: ChunkHeader,
+    bytes: &[u8],
+) -> Result<(), TransferError> {
+    let receiver_count = member.admission.lock().count_receivers();
+    match header {
+        _ if receiver_count == 0 => {}
+        ChunkHeader::Part {
+            bounds,
+            uncompressed_bytes: None,
+            ..
+        } if role == SourceRole::Donor && receiver_count > 1 => {
+            let [mut frames, mut buffer] = [(); 2].map(|()| member.relay_buffers.take_buffer());
+            bytes.clone_into(&mut frames);
+            let column_ends = vecgraft_store::list_column_ends(bytes);
+            let header = ChunkHeader::Part {
+                bounds,
+                uncompressed_bytes: compress_sections(&mut frames, &column_ends, &mut buffer)?,
+                payload: Payload::describe_bytes(&frames),
+            };
+            member.recent_parts.insert_part(request, header, &frames);
+            member.relay_buffers.return_buffer(frames);
+            member.relay_buffers.return_buffer(buffer);
+        }
+        _ => member.recent_parts.insert_part(request, header, bytes),
+    }
+    Ok(())
 }
 
 fn load_packed_part(

@@ -3,7 +3,7 @@
 //! Each connection that is receiving adds its congestion window to the queue of the slowest link,
 //! where it delays commits and search replies. Connections that are loading a chunk, or waiting for
 //! the source to copy one, add nothing. So the budget is a few more than are busy in those ways:
-//! few on a slow link, and one per core on a fast one. See `journal/sync-yields-to-clients.md`.
+//! few on a slow link, and two per core on a fast one. See `journal/sync-yields-to-clients.md`.
 
 use std::time::Duration;
 
@@ -11,6 +11,8 @@ use std::time::Duration;
 const MIN_CONNECTION_COUNT: usize = 4;
 /// Each connection costs a thread and a chunk buffer on both sides.
 const MAX_CONNECTION_COUNT: usize = 32;
+/// A connection loads a key range for about half of its time, and otherwise waits for the next one.
+const MAX_CONNECTIONS_PER_CORE: usize = 2;
 /// These keep the link busy while the others load their chunks.
 const SPARE_CONNECTION_COUNT: f64 = 2.0;
 /// Above 1, so that the budget grows until the link or the cores are the limit.
@@ -29,7 +31,8 @@ pub struct ConnectionBudget {
 impl ConnectionBudget {
     pub fn new(core_count: usize) -> Self {
         Self {
-            max_count: core_count.clamp(MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT),
+            max_count: (MAX_CONNECTIONS_PER_CORE * core_count)
+                .clamp(MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT),
             count: MIN_CONNECTION_COUNT,
             mean_busy_count: 0.0,
         }
@@ -65,8 +68,8 @@ mod tests {
     const PERIOD: Duration = Duration::from_millis(20);
 
     #[test]
-    fn grow_to_the_core_count_on_a_fast_link_and_shrink_on_a_slow_one() {
-        let mut budget = ConnectionBudget::new(16);
+    fn grow_to_twice_the_core_count_on_a_fast_link_and_shrink_on_a_slow_one() {
+        let mut budget = ConnectionBudget::new(8);
         for _ in 0..20 {
             budget.record_period(PERIOD, PERIOD.mul_f64(0.6 * budget.get_count() as f64));
         }

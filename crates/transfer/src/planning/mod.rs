@@ -5,6 +5,7 @@ pub mod admission;
 pub mod connection_budget;
 pub mod member_list;
 pub mod schedule;
+pub mod search_priority;
 #[cfg(test)]
 mod simulation;
 pub mod sources;

@@ -8,6 +8,10 @@
 //! 3. the first chunk that no peer holds,
 //! 4. the first missing chunk.
 //!
+//! Several donors would all offer the same chunks, so their members replace the first three by a random chunk
+//! that no peer holds. Urgent chunks precede all these, and always in random order: adjacent key ranges share a
+//! stripe, and would wait for its lock. See `journal/swarm-injection.md`.
+//!
 //! It asks a relay for a random missing chunk that the relay holds, urgent ones first. Once every
 //! missing chunk is requested, an idle connection repeats a request that is overdue at another source.
 
@@ -24,6 +28,8 @@ pub const OFFER_COUNT: usize = 2;
 const PROPAGATION_CHUNK_COUNT: u32 = 128;
 /// Members that look for lost chunks choose among this many, so that few choose the same.
 const LOST_CHUNK_SAMPLE_COUNT: usize = 64;
+/// A random chunk is one of this many. It far exceeds the chunks that are on their way to a member's peers.
+const SPREAD_CHUNK_COUNT: usize = 2048;
 
 #[derive(Clone, Copy, Default)]
 struct ScheduledChunk {
@@ -53,7 +59,10 @@ struct Request {
 }
 
 pub struct Schedule {
+    pub has_several_donors: bool,
     chunks: Vec<ScheduledChunk>,
+    /// No chunk from this index on is urgent.
+    urgent_end: u32,
     loaded_indexes: Vec<u32>,
     unrequested_indexes: BTreeSet<u32>,
     /// Those of `unrequested_indexes` that no connected relay holds.
@@ -72,7 +81,10 @@ impl Schedule {
             ..ScheduledChunk::default()
         }));
         let indexes = BTreeSet::from_iter(0..chunks.len() as u32);
+        let last_urgent_index = chunks.iter().rposition(|chunk| chunk.is_urgent);
         Self {
+            has_several_donors: false,
+            urgent_end: last_urgent_index.map_or(0, |index| index as u32 + 1),
             chunks,
             loaded_indexes: Vec::new(),
             unrequested_indexes: indexes.clone(),
@@ -150,7 +162,9 @@ impl Schedule {
     ) -> Option<u32> {
         let chunk_index = match role {
             SourceRole::Relay => self.pick_from_relay(source_index),
-            SourceRole::Donor => self.pick_from_donor(source_index),
+            SourceRole::Donor => {
+                (self.pick_at_random()).or_else(|| self.pick_from_donor(source_index))
+            }
         }
         .or_else(|| self.pick_overdue_chunk(source_index, role, overdue_time?))?;
         self.chunks[chunk_index as usize].request_count += 1;
@@ -213,6 +227,15 @@ impl Schedule {
                     .or(self.unrequested_indexes.first())
                     .copied()
             })
+    }
+
+    fn pick_at_random(&mut self) -> Option<u32> {
+        let unrelayed = &self.unrelayed_indexes;
+        let other_end = if self.has_several_donors { u32::MAX } else { 0 };
+        let ranges = [self.urgent_end, other_end].map(|end| unrelayed.range(..end));
+        (ranges.into_iter())
+            .find_map(|indexes| indexes.take(SPREAD_CHUNK_COUNT).choose(&mut self.random))
+            .copied()
     }
 
     fn pick_from_relay(&mut self, source_index: SourceIndex) -> Option<u32> {

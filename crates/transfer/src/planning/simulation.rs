@@ -249,6 +249,7 @@ impl Simulation {
                 backlog_count: member.schedule.count_backlog(),
                 idle_duration: self.now - member.progress_time,
             };
+            member.schedule.has_several_donors = member.sources.has_several_donors();
             member.dialed_indexes = (member.sources).plan_connections(demand, self.now);
         }
     }

@@ -151,6 +151,11 @@ impl Sources {
         self.sources[index].kind != SourceKind::Member
     }
 
+    /// Returns whether this node has peers, and their chunks can come from a read replica beside a voter.
+    pub fn has_several_donors(&self) -> bool {
+        !self.is_alone && self.count_working(SourceKind::Replica) > 0
+    }
+
     pub fn list_bytes_by_source(&self) -> Vec<(&str, u64)> {
         let sources = self
             .sources

@@ -100,6 +100,20 @@ fn use_a_voter_beside_read_replicas_only_if_they_are_slow() {
     }
 }
 
+#[test]
+fn add_the_rates_of_slow_donors() {
+    for (replica_count, joiner_count, max_ratio) in [(2, 10, 2.5), (3, 10, 1.8), (3, 100, 1.9)] {
+        let mut simulation = Simulation::new(1, replica_count, joiner_count);
+        let donor_indexes = ..VOTER_COUNT + replica_count;
+        (simulation.nodes[donor_indexes].iter_mut()).for_each(|node| node.chunks_per_tick /= 4.0);
+        let ratio = measure_time_ratio(&mut simulation);
+        let sent_counts = (simulation.nodes[donor_indexes].iter()).map(|own| own.sent_chunk_count);
+        let copies = sent_counts.sum::<usize>() as f64 / CHUNK_COUNT as f64;
+        println!("replica_count {replica_count}: ratio {ratio:.2}, copies {copies:.2}");
+        assert!(ratio < max_ratio && copies < 1.35);
+    }
+}
+
 fn request_all(schedule: &mut Schedule, source_index: usize, role: SourceRole) -> Vec<u32> {
     std::iter::from_fn(|| schedule.begin_request(source_index, role, Instant::now(), None))
         .collect()

@@ -75,6 +75,10 @@ impl TransferHost for Host {
         false
     }
 
+    fn get_search_utilization(&self) -> f32 {
+        0.0
+    }
+
     fn get_stream_lag(&self) -> Duration {
         (self.catch_up_time.lock()).saturating_duration_since(Instant::now())
     }

@@ -1,0 +1,54 @@
+//! The key ranges that a member has lately received, as they were on the wire.
+//!
+//! Relaying one from here spares its export, packing and compression, which cost as much as loading it. A
+//! copy has the bounds of its source, so it is as valid as a reply of that source.
+
+use crate::protocol::{ChunkHeader, PartRequest};
+use crate::unfair_mutex::UnfairMutex;
+use bytes::Bytes;
+use std::collections::VecDeque;
+use vecgraft_store::{ChunkId, KeyRank};
+
+/// About 70 compressed chunks. Peers request most chunks within a few chunks of their arrival.
+const MAX_BYTES: u64 = 64 << 20;
+/// The parts take at most the size of the snapshot divided by this.
+const SNAPSHOT_DIVISOR: u64 = 32;
+
+type Part = ((ChunkId, KeyRank), ChunkHeader, Bytes);
+
+pub struct RecentParts {
+    max_bytes: usize,
+    /// Oldest first, and the sum of their bytes.
+    parts: UnfairMutex<(VecDeque<Part>, usize)>,
+}
+
+impl RecentParts {
+    pub fn new(snapshot_bytes: u64) -> Self {
+        Self {
+            max_bytes: MAX_BYTES.min(snapshot_bytes / SNAPSHOT_DIVISOR) as usize,
+            parts: UnfairMutex::default(),
+        }
+    }
+
+    pub fn insert_part(&self, request: &PartRequest, header: ChunkHeader, bytes: &[u8]) {
+        let key = (request.chunk_id, request.first_rank);
+        let part = (key, header, Bytes::copy_from_slice(bytes));
+        let (parts, byte_count) = &mut *self.parts.lock();
+        parts.push_back(part);
+        *byte_count += bytes.len();
+        while let Some((_, _, bytes)) = parts.pop_front_if(|_| *byte_count > self.max_bytes) {
+            *byte_count -= bytes.len();
+        }
+    }
+
+    pub fn find_part(&self, request: &PartRequest) -> Option<(ChunkHeader, Bytes)> {
+        let (parts, _) = &*self.parts.lock();
+        let key = (request.chunk_id, request.first_rank);
+        let (_, header, bytes) = parts.iter().rfind(|(own_key, ..)| *own_key == key)?;
+        Some((*header, bytes.clone()))
+    }
+
+    pub fn clear_parts(&self) {
+        let _parts = std::mem::take(&mut *self.parts.lock());
+    }
+}

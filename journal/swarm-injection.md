@@ -1,0 +1,47 @@
+# What limited a swarm at full size
+
+## Problem
+
+Ten replicas of 19M documents served after 40 to 50 s, against a limit of 14 s, and were idle for 27% of that time. Their two saturated donors sent
+170 MB/s each, yet a replica received only 129 MB/s. Without any load, four replicas took 23 to 33 s from one donor that was half idle. The samples of
+those runs show three causes.
+
+## Every donor sent a whole copy
+
+Each donor offered the chunks in the same order, so a second donor added nothing. The simulation (`transfer/src/planning`) had only donors as fast as
+the members, which hides that. Here they have a quarter of a member's link. Cells give the slowest member's time as a multiple of a lone node's, and the copies that all donors sent.
+
+| Read replicas; members | Offers | A random chunk that no peer holds |
+|---|---|---|
+| 1 and a voter; 10 | 3.88; 1.95 | 2.18; 1.09 |
+| 2; 10 | 3.96; 2.39 | 2.28; 1.16 |
+| 3; 10 | 3.94; 3.36 | 1.56; 1.18 |
+| 3; 100 | 3.98; 3.38 | 1.66; 1.25 |
+| 8; 100 | 3.96; 8.27 | 1.22; 2.25 |
+| 2 at full speed; 10 | 1.08; 2.04 | 1.04; 1.16 |
+
+**Chosen: random chunks as soon as a read replica can be a donor, and offers for a voter alone.**
+
+| Rejected | Why |
+|---|---|
+| Random chunks always, without offers | It deletes 60 lines, but a lone donor then sends 3 to 6% more. A thousand members whose origin dies took 1.39 to 1.41, against 1.36 to 1.38. |
+| Widen the choice while the last key ranges are requested | 1.39 to 1.45 in that case |
+| Never ask a donor for a chunk that a peer holds | It spares fast donors up to a quarter of their copies, but leaves a member to its slow peers |
+| One residue of the chunk indexes for each donor | Not built. Members would have to agree on the donors, whose speeds differ. |
+
+## Documents used three of eight cores
+
+They took 13 of the 23 s of the fastest replica, and the filter indexes cannot start before. Its fetch threads ran on 2.3 cores.
+
+- Adjacent key ranges belong to one stripe, so all connections took turns on one or two locks, and took their page faults inside. Key ranges are now requested in random order. The transfer order
+  itself cannot change, because members of two versions would misread each other's announcements.
+- A connection waits for its next key range, receives it and loads it in turn, because the receive window holds a fraction of a chunk. There are now up to two connections for each core.
+- A relay exported, packed and perhaps compressed each key range again for each peer, which costs about as much as loading it. It now forwards the bytes that it received (`transfer/src/recent_parts.rs`).
+  So compression is paid once for the whole swarm, by the first member if the donor was too busy.
+
+## The second stage took the cores of the searches
+
+Its packets cost a replica about 2.3 of 8 cores, outside of the threads that have a niceness. While the event loops are over 80% busy, it is now limited to 10 MB/s for each core.
+A replica that waits for its holders is not busy, so in the case where the vectors add most capacity they still come at full speed.
+
+**Cost.** A replica that stays saturated takes longer: by extrapolation 30 minutes instead of 12 for 300M × 768 on 64 cores at 10 Gbit/s.
