@@ -183,6 +183,19 @@ impl Rows {
         }
     }
 
+    /// Returns the mask of the link `words` whose target is not live, with bit `i` for word `i`. The bit of an
+    /// empty word, or of a target beyond the capacity, is arbitrary. It has no branch, so its reads overlap.
+    #[inline(always)]
+    pub fn find_nonlive_targets(&self, words: &[u32]) -> u64 {
+        if self.get_capacity() == 0 {
+            return u64::MAX;
+        }
+        let get_cell = self.states.create_array_getter::<1>();
+        words.iter().rfold(0, |mask, &word| {
+            mask << 1 | u64::from(get_cell(word.wrapping_sub(1))[0].load(Relaxed) != LIVE)
+        })
+    }
+
     #[inline(always)]
     pub fn is_live(&self, node: u32) -> bool {
         self.get_state(node) == LIVE

@@ -30,9 +30,9 @@ use vecgraft_graph::{GraphError, HistoryBytes};
 use vecgraft_model::LogIndex;
 use vecgraft_vectors::VectorError;
 
-/// A run of fewer changes takes about 1 ms on one thread. Waking the others would take more CPU time
-/// from the searches than the run does.
-const MIN_PARALLEL_CHANGE_COUNT: usize = 128;
+/// A run of fewer changes takes at most about 5 ms on one thread. Waking the others would take more CPU time
+/// from the searches than it saves.
+const MIN_PARALLEL_CHANGE_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum ApplyOutcome {

@@ -27,7 +27,7 @@ use vecgraft_graph::GraphError;
 use vecgraft_model::LogIndex;
 
 /// A smaller record is checked on one thread, where that costs less than a handoff.
-const PARALLEL_MIN_RECORD_BYTES: usize = 32 << 10;
+const PARALLEL_MIN_RECORD_BYTES: usize = 256 << 10;
 /// A proposal has no log index yet.
 const LOG_INDEX: LogIndex = 0;
 

@@ -201,6 +201,7 @@ impl CandidateFinder {
 
         // The nodes on the way to the beam provide the long links.
         let start = output.len();
+        (self.expanded_nodes.iter()).for_each(|&node| batch.base.prefetch_state(node));
         output.extend(
             (self.expanded_nodes.iter())
                 .filter(|&&node| batch.is_linkable(node))

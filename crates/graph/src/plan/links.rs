@@ -1,11 +1,11 @@
 //! Chooses the links of each insert.
 
-use super::NeighborHint;
 use super::batch::{Endpoint, GraphBatch};
 use super::candidates::CandidateFinder;
 use super::new_points::NewPointScan;
 use super::prune::Pruner;
 use super::row_draft::{LinkSet, RowDraft};
+use super::{NeighborHint, PlanEffort};
 use crate::rows::mix_bits;
 use rayon::prelude::*;
 use std::borrow::Cow;
@@ -75,10 +75,7 @@ pub fn search_missing_hints(batch: &GraphBatch<'_>) -> Vec<(usize, NeighborHint)
 }
 
 /// Returns the choice of each insert, in the batch's order. Each must have a hint.
-pub fn choose_insert_links<'a>(
-    batch: &GraphBatch<'a>,
-    are_hints_pruned: bool,
-) -> Vec<LinkChoice<'a>> {
+pub fn choose_insert_links<'a>(batch: &GraphBatch<'a>, effort: PlanEffort) -> Vec<LinkChoice<'a>> {
     let choose_links = |index: u32, workspace: &mut Workspace| {
         let (node, hint) = (batch.get_insert(index), batch.hints[index as usize]);
         if let Some(choice) = hint.and_then(|hint| workspace.complete_hint(batch, node, hint)) {
@@ -89,13 +86,14 @@ pub fn choose_insert_links<'a>(
         let links = Cow::Owned(choice.map_or_else(Vec::new, |choice| choice.links.into_owned()));
         LinkChoice { node, links }
     };
+    let task_length = match effort {
+        PlanEffort::Serial => usize::MAX,
+        PlanEffort::Hinted => TASK_INSERT_COUNT,
+        PlanEffort::Unhinted => 2,
+    };
     (0..batch.inserts.len() as u32)
         .into_par_iter()
-        .with_min_len(if are_hints_pruned {
-            TASK_INSERT_COUNT
-        } else {
-            2
-        })
+        .with_min_len(task_length)
         .with_max_len(4 * TASK_INSERT_COUNT)
         .map(|index| WORKSPACE.with_borrow_mut(|workspace| choose_links(index, workspace)))
         .collect()
@@ -106,15 +104,14 @@ impl Workspace {
     /// were offered the link back alone.
     pub fn prepare_links(&mut self, batch: &GraphBatch<'_>, source: Endpoint) -> Vec<Link> {
         let mut links = Vec::from_iter(self.neighbors.iter().copied().map(Link::from_target));
+        (links.iter()).for_each(|link| batch.base.prefetch_links(link.target.node));
         run_vectorized(
             #[inline(always)]
             || {
                 for link in &mut links {
                     let mut draft = RowDraft::load_row(batch, link.target, &mut self.added_links);
                     draft.add_link(source);
-                    if draft.is_overfull()
-                        && draft.row.find_links(|node| !batch.is_in_view(node)) == 0
-                    {
+                    if draft.is_overfull() && draft.row.find_links_beyond_view(batch) == 0 {
                         draft.shrink_row(batch, &mut self.pruner, &mut self.neighbors);
                         (link.dropped_links, link.has_backlink) =
                             (draft.get_removed_links(), draft.has_added_link());

@@ -58,6 +58,18 @@ pub const BUILD_BATCH_SIZE: usize = 4096;
 const READ_TASK_NODE_COUNT: usize = 32;
 /// Waking the pool costs up to 400 µs, as much as the prunings for this many inserts without a hint.
 const MAX_SERIAL_PRUNING_COUNT: usize = 6;
+/// The rows of this many hinted inserts take about 3 ms. The helpers of a smaller plan would spend more CPU time
+/// on waking and spinning than on its tasks, and the plan would wait for any that loses its core.
+const MAX_SERIAL_INSERT_COUNT: usize = 192;
+
+/// How much work the links of a batch take, which decides how it is divided among threads.
+#[derive(Clone, Copy, PartialEq)]
+enum PlanEffort {
+    Serial,
+    /// Nearly all prunings were done ahead of the plan.
+    Hinted,
+    Unhinted,
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct PlanRequest<'a> {
@@ -215,9 +227,14 @@ impl Graph {
         let (mut header, released_nodes) = (view.header, step.released_nodes);
         header.sweep = step.next_sweep;
         let (mut changes, mut entry_points) = (LinkChanges::default(), None);
-        let are_hints_pruned = new_hints.len() <= MAX_SERIAL_PRUNING_COUNT;
+        let effort = match (new_hints.len(), batch.inserts.len()) {
+            (hint_count, _) if hint_count > MAX_SERIAL_PRUNING_COUNT => PlanEffort::Unhinted,
+            // A pruning without codes takes many times as long.
+            (_, ..=MAX_SERIAL_INSERT_COUNT) if view.codes.is_some() => PlanEffort::Serial,
+            _ => PlanEffort::Hinted,
+        };
         if !self.config.is_flat() {
-            changes.choices = links::choose_insert_links(&batch, are_hints_pruned);
+            changes.choices = links::choose_insert_links(&batch, effort);
             let repairs = step.jobs.iter().map(|job| job.get_output());
             let ring_nodes = Vec::from_iter(
                 repairs
@@ -260,7 +277,7 @@ impl Graph {
         let switches_codes = matches!(preamble.quantizer_change, Some(QuantizerChange::Switch));
         let cell_changes = self.plan_cell_changes(view, linked_batch, switches_codes);
         (next_view.cells).apply_changes(&cell_changes, next_view.codes.as_deref())?;
-        let parts = changes.encode_rows(&batch, are_hints_pruned);
+        let parts = changes.encode_rows(&batch, effort);
         let rows_digest = (parts.iter().map(|part| part.digest_change))
             .fold(base.get_rows_digest(), u64::wrapping_add);
         let digest = rows_digest.wrapping_add(next_view.compute_digest());

@@ -20,8 +20,8 @@ use vecgraft_model::SlotIndex;
 const MAX_MEAN_FREE_GAP: u32 = 256;
 /// One plan scans at most this many slots for free ones, about 1 ms, and then takes new slots.
 const MAX_SCANNED_SLOT_COUNT: u32 = 1 << 20;
-/// Edits that one task checks: about 40 µs of work.
-const TASK_EDIT_COUNT: usize = 1024;
+/// Edits that one task checks: about 400 µs of work.
+const TASK_EDIT_COUNT: usize = 8192;
 
 #[derive(Clone)]
 pub struct PlannedGraph<'a> {
@@ -171,6 +171,19 @@ impl<'a> PlannedGraph<'a> {
     #[inline(always)]
     pub(crate) fn get_state_byte(&self, node: u32) -> u8 {
         (self.pending.find_state(node)).unwrap_or_else(|| self.graph.rows.get_state(node))
+    }
+
+    /// Like [`Rows::find_nonlive_targets`](crate::rows::Rows::find_nonlive_targets), but the mask also has the
+    /// targets whose state a pending delta sets.
+    #[inline(always)]
+    pub(super) fn find_nonlive_targets(&self, words: &[u32]) -> u64 {
+        let mask = self.graph.rows.find_nonlive_targets(words);
+        if self.pending.is_empty() {
+            return mask;
+        }
+        (words.iter().enumerate()).fold(mask, |mask, (column, &word)| {
+            mask | u64::from(self.pending.find_state(word.wrapping_sub(1)).is_some()) << column
+        })
     }
 
     /// Returns the link words of `node`, followed by zeros.

@@ -1,7 +1,7 @@
 //! Removes the links to dead nodes from the rows that the sweep passes.
 //!
 //! The gaps stay open for the links back from later inserts. A sparse row that loses a link is
-//! linked again like an insert, which also restores links to it.
+//! linked again like an insert. Only its new neighbors are offered a link back: see `journal/write-cpu.md`.
 //!
 //! If hubs have emptied rows under an earlier release, one sweep links all rows again that may be such.
 //!
@@ -18,17 +18,15 @@ use crate::Graph;
 use crate::codes::is_central;
 use crate::graph::View;
 use crate::header::LinkCheck;
-use crate::rows::FREE;
+use crate::rows::{FREE, RING_COLUMN};
 use std::ops::Range;
-use vecgraft_distance::CodeQuery;
+use vecgraft_distance::{CodeQuery, run_vectorized};
 
-/// The states of fewer slots stay in the cache.
-const MIN_PREFETCHED_SLOT_COUNT: u32 = 1 << 21;
 /// A row with more empty words than this is sparse.
-const MAX_GAP_COUNT: usize = 4;
+const MAX_GAP_COUNT: usize = 6;
 /// The nodes beyond dead links that a sparse row is offered. With this many, a graph that has lost
 /// half of its clusters keeps about as many links between the others as a new graph has.
-const BRIDGED_NODE_COUNT: usize = 6;
+const BRIDGED_NODE_COUNT: usize = 16;
 /// A row was emptied if linking it again gives it this many more links, and half as many more.
 const MIN_REGAINED_LINK_COUNT: usize = 10;
 /// Each check costs as much as an insert.
@@ -58,22 +56,29 @@ impl Task for RepairTask {
 
     fn run_task(&self, batch: &GraphBatch<'_>) -> Repairs {
         let mut repairs = Repairs::default();
-        let nodes = self
-            .slots
-            .clone()
+        let nodes = (self.slots.clone())
             .filter(|&node| batch.base.get_state_byte(node) != FREE && !batch.is_expiring(node));
-        if batch.view.header.counts.slot_count >= MIN_PREFETCHED_SLOT_COUNT {
-            let targets = nodes
-                .clone()
-                .flat_map(|node| batch.base.list_neighbors(node));
-            targets.for_each(|target| batch.base.prefetch_state(target));
-        }
-        for node in nodes {
-            if (batch.base.get_ring_link(node)).is_some_and(|next| batch.is_expiring(next)) {
-                repairs.ring_nodes.push(node);
-            }
-            repairs.repair_row(batch, node);
-        }
+        // No branch depends on the states of the targets, so the reads of many rows overlap.
+        let mut masks = Vec::with_capacity(self.slots.len());
+        run_vectorized(
+            #[inline(always)]
+            || {
+                for node in nodes {
+                    let words = batch.base.load_words(node);
+                    let words = &words[..batch.graph.config.row_width];
+                    masks.push((node, batch.base.find_nonlive_targets(words)));
+                }
+                for (node, mask) in masks {
+                    if mask >> RING_COLUMN & 1 == 1
+                        && (batch.base.get_ring_link(node))
+                            .is_some_and(|next| batch.is_expiring(next))
+                    {
+                        repairs.ring_nodes.push(node);
+                    }
+                    repairs.repair_row(batch, node, mask);
+                }
+            },
+        );
         repairs
     }
 }
@@ -96,12 +101,14 @@ impl Repairs {
         }
     }
 
-    fn repair_row(&mut self, batch: &GraphBatch<'_>, node: u32) {
+    /// `candidate_mask` has all links of `node` to expiring nodes.
+    #[inline(always)]
+    fn repair_row(&mut self, batch: &GraphBatch<'_>, node: u32, candidate_mask: u64) {
         let (row, is_live) = (RowCopy::load_row(batch, node), batch.is_linkable(node));
         let column_mask = match is_live {
-            true => row.find_links(|target| batch.was_dead(target)),
+            true => row.filter_links(candidate_mask, |target| batch.was_dead(target)),
             // A dead node only routes until the next sweep frees it.
-            false => row.find_links(|target| batch.is_expiring(target)),
+            false => row.filter_links(candidate_mask, |target| batch.is_expiring(target)),
         };
         let kept_count = (row.find_used_words() & !column_mask).count_ones() as usize;
         let is_sparse = is_sparse_row(batch.graph, kept_count);
@@ -118,7 +125,8 @@ impl Repairs {
         }
     }
 
-    /// Appends the new choice of `node`, and returns the links that it loses.
+    /// Appends the new links of `node`, and returns the links that it loses.
+    #[inline(never)]
     fn relink_row(
         &mut self,
         batch: &GraphBatch<'_>,
@@ -132,6 +140,7 @@ impl Repairs {
         draft.check_pinned_link(batch);
         draft.replace_links(workspace.neighbors.iter().copied());
         let removed_links = draft.get_removed_links();
+        (workspace.neighbors).retain(|neighbor| row.find_target(neighbor.node) == 0);
         self.choices
             .push((node, workspace.prepare_links(batch, source)));
         removed_links

@@ -41,14 +41,40 @@ impl RowCopy {
         mask & self.find_used_words()
     }
 
-    /// Returns the mask of the words that equal `expected`. Those beyond the width are 0.
+    /// Returns a mask that has all links to dead nodes of `batch.view`, and few others.
     #[inline(always)]
-    fn find_words(&self, expected: u32) -> u64 {
+    pub fn find_dead_candidates(&self, batch: &GraphBatch<'_>) -> u64 {
+        match batch.view.header.counts.dead_count {
+            0 => 0,
+            _ => {
+                batch.base.find_nonlive_targets(&self.words[..self.width]) & self.find_used_words()
+            }
+        }
+    }
+
+    /// Returns the links of `column_mask` whose target satisfies `is_selected`.
+    #[inline(always)]
+    pub fn filter_links(&self, column_mask: u64, is_selected: impl Fn(u32) -> bool) -> u64 {
+        list_columns(column_mask & self.find_used_words()).fold(0, |mask, column| {
+            mask | u64::from(is_selected(self.words[column] - 1)) << column
+        })
+    }
+
+    /// Returns the mask of the links to slots that a concurrent delta adds.
+    #[inline(always)]
+    pub fn find_links_beyond_view(&self, batch: &GraphBatch<'_>) -> u64 {
+        let slot_count = batch.view.header.counts.slot_count;
+        self.find_words(|word| word > slot_count) & !(1 << RING_COLUMN)
+    }
+
+    /// Returns the mask of the words that satisfy `is_selected`. Those beyond the width are 0.
+    #[inline(always)]
+    fn find_words(&self, is_selected: impl Fn(u32) -> bool) -> u64 {
         /// Moves the lowest bit of each byte to the highest byte of the product.
         const GATHERING_FACTOR: u64 = 0x0102_0408_1020_4080;
         let mut flags = [0; MAX_ROW_WIDTH];
         for (flag, &word) in flags.iter_mut().zip(&self.words) {
-            *flag = u8::from(word == expected);
+            *flag = u8::from(is_selected(word));
         }
         flags.as_chunks().0.iter().rfold(0, |mask, &bytes| {
             mask << 8 | u64::from_le_bytes(bytes).wrapping_mul(GATHERING_FACTOR) >> 56
@@ -57,12 +83,12 @@ impl RowCopy {
 
     #[inline(always)]
     pub fn find_used_words(&self) -> u64 {
-        !self.find_words(0) & !(1 << RING_COLUMN)
+        !self.find_words(|word| word == 0) & !(1 << RING_COLUMN)
     }
 
     #[inline(always)]
-    fn find_target(&self, target: u32) -> u64 {
-        self.find_words(target + 1) & !(1 << RING_COLUMN)
+    pub fn find_target(&self, target: u32) -> u64 {
+        self.find_words(|word| word == target + 1) & !(1 << RING_COLUMN)
     }
 
     fn get_pinned_mask(&self) -> u64 {
@@ -205,8 +231,9 @@ impl<'a> RowDraft<'a> {
         pruner: &mut Pruner,
         links: &mut Vec<Endpoint>,
     ) {
-        let is_unusable = |target| batch.was_dead(target) | !batch.is_in_view(target);
-        self.remove_links(self.row.find_links(is_unusable));
+        let candidates = self.row.find_dead_candidates(batch);
+        let dead_links = (self.row).filter_links(candidates, |target| batch.was_dead(target));
+        self.remove_links(dead_links | self.row.find_links_beyond_view(batch));
         if self.is_overfull() {
             links.clear();
             let kept_targets = self.row.list_targets(self.get_unpinned_mask());

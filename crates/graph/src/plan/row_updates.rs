@@ -3,6 +3,7 @@
 //! Each affected row is updated once, by one task: with its own choice or removal, with the links
 //! back to the nodes that chose it, and with its ring link and state.
 
+use super::PlanEffort;
 use super::audit::PinnedLink;
 use super::batch::{Endpoint, GraphBatch};
 use super::links::{Link, LinkChoice, WORKSPACE, Workspace};
@@ -17,10 +18,11 @@ use vecgraft_memory::prefetch_cache_line;
 
 /// About 40 µs of work, if the full rows must be pruned and if that was done ahead.
 const MIN_TASK_UPDATE_COUNTS: [usize; 2] = [24, 128];
+/// About 3 ms of work if the full rows were pruned ahead. The caller sorts fewer updates alone, too.
+const MAX_SERIAL_UPDATE_COUNT: usize = 1 << 14;
 const MAX_TASKS_PER_THREAD: usize = 4;
 /// Rows that are prefetched together.
 const PREFETCH_ROW_COUNT: usize = 32;
-const MIN_PARALLEL_SORT_LENGTH: usize = 4096;
 
 /// In the order in which a row's updates take effect.
 #[derive(Clone, Copy, Eq, PartialEq)]
@@ -100,12 +102,16 @@ pub struct DeltaPart {
 }
 
 impl LinkChanges<'_> {
-    /// `are_rows_pruned` tells whether the full rows were pruned ahead of the plan.
-    pub fn encode_rows(&self, batch: &GraphBatch<'_>, are_rows_pruned: bool) -> Vec<DeltaPart> {
+    pub fn encode_rows(&self, batch: &GraphBatch<'_>, effort: PlanEffort) -> Vec<DeltaPart> {
         let updates = self.list_updates(batch);
         let max_task_count = MAX_TASKS_PER_THREAD * rayon::current_num_threads();
-        let task_length = MIN_TASK_UPDATE_COUNTS[usize::from(are_rows_pruned)]
-            .max(updates.len() / max_task_count);
+        let task_length = match effort {
+            PlanEffort::Serial if updates.len() <= MAX_SERIAL_UPDATE_COUNT => {
+                MAX_SERIAL_UPDATE_COUNT
+            }
+            _ => MIN_TASK_UPDATE_COUNTS[usize::from(effort != PlanEffort::Unhinted)]
+                .max(updates.len() / max_task_count),
+        };
         let encode_task = |updates| {
             WORKSPACE.with_borrow_mut(|workspace| {
                 run_vectorized(
@@ -183,7 +189,7 @@ impl LinkChanges<'_> {
         for (index, edit) in self.edits.iter().enumerate() {
             updates.push(PackedRowUpdate::new(edit.node, Reason::Edit, index));
         }
-        match updates.len() < MIN_PARALLEL_SORT_LENGTH {
+        match updates.len() <= MAX_SERIAL_UPDATE_COUNT {
             true => updates.sort_unstable(),
             false => updates.par_sort_unstable(),
         }
