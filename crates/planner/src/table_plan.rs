@@ -1,6 +1,6 @@
 //! Plans the graph of each vector table for the slots that a batch takes and releases. It needs no lock.
 
-use crate::graph_jobs::{JobPool, spawn_jobs};
+use crate::graph_jobs::JobPool;
 use crate::record_size::MAX_BATCH_BYTES;
 use crate::training::Trainer;
 use crate::{NeighborHints, PlanError};
@@ -148,7 +148,7 @@ impl<'t> TablePlan<'t> {
         };
         let delta = graph.plan(request, &vectors)?;
         if let Some(pool) = inputs.job_pool {
-            spawn_jobs(pool, &self.table, graph);
+            pool.spawn_jobs(&self.table, graph);
         }
         let Some(delta) = delta else {
             return Ok(self.get_link_digest());

@@ -4,11 +4,13 @@
 //! creator's niceness and cannot lower it, so the spawner thread creates on behalf of `Background`.
 #![allow(clippy::disallowed_methods)]
 
+mod busy_cores;
 mod fatal_signals;
 mod priority;
 #[rustfmt::skip]
 pub mod roles;
 
+pub use busy_cores::{BusyCore, WRITE_PAUSE, must_yield_to_writes};
 pub use fatal_signals::install_fatal_signal_handlers;
 use priority::Priority;
 use rayon::{ThreadPool, ThreadPoolBuilder};

@@ -20,9 +20,12 @@ use vecgraft_lifecycle::{Action, Progress, State};
 use vecgraft_log::{LogBounds, LogEntry, LogError};
 use vecgraft_model::{LogIndex, SyncMode};
 use vecgraft_store::{ApplyError, LoadedStore, Record, Store};
+use vecgraft_threads::BusyCore;
 use vecgraft_threads::roles::REDO_READER;
 
 const APPLY_BATCH_BYTES: usize = 4 << 20;
+/// Searches on a replica pause for an apply of this size. A shorter one ends before their pause would.
+const MIN_BACKLOG_BYTES: usize = 512 << 10;
 /// How often an idle applier looks for damage and disk failures that other threads have found.
 const IDLE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -165,6 +168,9 @@ impl Applier {
             entries = self.read_log(store.get_cursor().log_index, APPLY_BATCH_BYTES)?;
         }
         self.check_growth(store, &entries)?;
+        let is_behind = count_record_bytes(&entries) >= MIN_BACKLOG_BYTES;
+        let _core = (is_behind || self.context.writes.is_accepting() && !entries.is_empty())
+            .then(BusyCore::count_for_writes);
         let mut records = entries.iter().map(|entry| (entry.index, &entry.record[..]));
         let next_entries = self.read_ahead(&entries, APPLY_BATCH_BYTES, || {
             while records.len() > 0 {
@@ -188,8 +194,7 @@ impl Applier {
         max_bytes: usize,
         apply: impl FnOnce() -> Outcome<()>,
     ) -> Outcome<Vec<LogEntry>> {
-        let byte_count: usize = entries.iter().map(|entry| entry.record.len()).sum();
-        let last_entry = entries.last().filter(|_| byte_count >= max_bytes / 2);
+        let last_entry = (entries.last()).filter(|_| count_record_bytes(entries) >= max_bytes / 2);
         std::thread::scope(|scope| {
             let reader = last_entry.and_then(|entry| {
                 (REDO_READER.spawn_scoped(scope, || self.read_log(entry.index, max_bytes))).ok()
@@ -258,6 +263,10 @@ impl Applier {
         }
         Ok(entries)
     }
+}
+
+fn count_record_bytes(entries: &[LogEntry]) -> usize {
+    entries.iter().map(|entry| entry.record.len()).sum()
 }
 
 fn get_progress(store: &Store) -> Progress {

@@ -2,6 +2,9 @@
 //!
 //! Invariant: writes leave in the order of their submission. Only those of the next full batch are
 //! searched, because a plan must compare each hint with all inserts since its search.
+//!
+//! A thread that loses its core during a search would delay all later writes. So once enough later
+//! searches have overtaken the oldest, another thread repeats it, and the first result counts.
 
 use std::collections::VecDeque;
 use std::mem::take;
@@ -14,6 +17,8 @@ pub(super) const MAX_BATCH_TRANSACTION_COUNT: usize = 1024;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// The backlog holds this many full batches, so the planner never waits for clients.
 pub(super) const QUEUED_BATCH_COUNT: usize = 4;
+/// The oldest search is repeated once this many later ones have finished for each that is running.
+const OVERTAKING_SEARCH_COUNT: usize = 4;
 
 pub(super) type WriteResult = Result<TransactionResult, CommandError>;
 /// The charge of a batch's replies, which ends when all of its `PendingWrite`s are dropped.
@@ -63,13 +68,15 @@ impl Batch {
 }
 
 struct QueuedWrite {
-    /// Empty while it is being searched.
-    transaction: Transaction,
+    /// Shared with the threads that search it.
+    transaction: Arc<Transaction>,
     reply_sender: ReplySender,
     /// Approximate.
     byte_count: usize,
     /// `None` while it needs a search.
     hints: Option<NeighborHints>,
+    /// The value of `Backlog::finished_search_count` when its search began, unless that is repeated.
+    search_start_count: Option<usize>,
 }
 
 /// The size of some consecutive writes.
@@ -100,7 +107,9 @@ pub(super) struct Backlog {
     first_sequence: u64,
     /// The sequence numbers of the writes whose search has not started.
     unstarted_sequences: VecDeque<u64>,
+    /// The writes whose search has started and has no result.
     running_search_count: usize,
+    finished_search_count: usize,
     /// The number of oldest writes that need no search.
     ready_count: usize,
 }
@@ -130,9 +139,10 @@ impl Backlog {
             .extend(needs_search.then_some(sequence));
         self.byte_count += byte_count;
         self.writes.push_back(QueuedWrite {
-            transaction,
+            transaction: Arc::new(transaction),
             reply_sender,
             byte_count,
+            search_start_count: None,
             hints: (!needs_search).then(NeighborHints::default),
         });
         self.count_ready_writes();
@@ -148,26 +158,50 @@ impl Backlog {
         self.unstarted_sequences.len() + self.running_search_count
     }
 
-    /// Returns the number of writes whose search may start now.
+    /// Returns the number of searches that may start now.
     pub fn count_searchable_writes(&self) -> usize {
         let end_sequence = self.first_sequence + MAX_BATCH_TRANSACTION_COUNT as u64;
         (self.unstarted_sequences).partition_point(|&sequence| sequence < end_sequence)
+            + usize::from(self.is_oldest_search_overtaken())
     }
 
-    /// Returns the sequence number and the transaction of the next write to search. Pass both to
+    fn is_oldest_search_overtaken(&self) -> bool {
+        let start_count =
+            (self.writes.get(self.ready_count)).and_then(|own| own.search_start_count);
+        start_count.is_some_and(|start_count| {
+            self.finished_search_count - start_count
+                >= OVERTAKING_SEARCH_COUNT * (self.running_search_count + 1)
+        })
+    }
+
+    /// Returns the sequence number and the transaction of the next write to search. Pass the former to
     /// `finish_search`.
-    pub fn start_search(&mut self) -> Option<(u64, Transaction)> {
-        let sequence = self.unstarted_sequences.pop_front()?;
-        self.running_search_count += 1;
-        let write = &mut self.writes[(sequence - self.first_sequence) as usize];
-        Some((sequence, take(&mut write.transaction)))
+    pub fn start_search(&mut self) -> Option<(u64, Arc<Transaction>)> {
+        let (index, search_start_count) = if self.is_oldest_search_overtaken() {
+            (self.ready_count, None)
+        } else {
+            let index = self.unstarted_sequences.pop_front()? - self.first_sequence;
+            self.running_search_count += 1;
+            (index as usize, Some(self.finished_search_count))
+        };
+        let write = &mut self.writes[index];
+        write.search_start_count = search_start_count;
+        Some((
+            self.first_sequence + index as u64,
+            write.transaction.clone(),
+        ))
     }
 
-    pub fn finish_search(&mut self, sequence: u64, transaction: Transaction, hints: NeighborHints) {
-        let write = &mut self.writes[(sequence - self.first_sequence) as usize];
-        (write.transaction, write.hints) = (transaction, Some(hints));
-        self.running_search_count -= 1;
-        self.count_ready_writes();
+    /// Ignores the second result of a repeated search, whose write may have left.
+    pub fn finish_search(&mut self, sequence: u64, hints: NeighborHints) {
+        if let Some(index) = sequence.checked_sub(self.first_sequence)
+            && let write @ QueuedWrite { hints: None, .. } = &mut self.writes[index as usize]
+        {
+            write.hints = Some(hints);
+            self.running_search_count -= 1;
+            self.finished_search_count += 1;
+            self.count_ready_writes();
+        }
     }
 
     /// Returns the number of oldest writes that may leave, if the plan may search `max_search_count`
@@ -199,7 +233,7 @@ impl Backlog {
             && let Some(write) = self.writes.pop_front()
         {
             size.add_write(&write);
-            batch.transactions.push(write.transaction);
+            (batch.transactions).push(Arc::unwrap_or_clone(write.transaction));
             batch.reply_senders.push(write.reply_sender);
             match write.hints {
                 Some(hints) => batch.hints.append_hints(hints),
@@ -258,22 +292,41 @@ pub(super) mod tests {
             MAX_BATCH_TRANSACTION_COUNT / 2
         );
         for sequence in [0, 2, 4] {
-            let expected = (sequence, writes[sequence as usize].clone());
+            let expected = (sequence, Arc::new(writes[sequence as usize].clone()));
             assert_eq!(backlog.start_search(), Some(expected));
         }
         for (sequence, expected_indexes) in [(2, 0..0), (0, 0..4), (4, 4..6)] {
             assert!(!backlog.is_batch_ready(usize::MAX));
-            backlog.finish_search(
-                sequence,
-                writes[sequence as usize].clone(),
-                NeighborHints::default(),
-            );
+            backlog.finish_search(sequence, NeighborHints::default());
             assert_eq!(backlog.take_batch(1).transactions, writes[expected_indexes]);
         }
         assert!(!backlog.is_batch_ready(1));
         for expected in writes[6..].chunks(MAX_BATCH_TRANSACTION_COUNT) {
             assert_eq!(backlog.take_batch(usize::MAX).transactions, expected);
         }
+        assert_eq!(backlog.count_unfinished_searches(), 0);
+    }
+
+    #[test]
+    fn repeat_a_stalled_search_once_and_ignore_its_late_result() {
+        let mut backlog = Backlog::default();
+        let writes = Vec::from_iter((0..100).map(create_delete));
+        for transaction in writes.clone() {
+            backlog.push_write(transaction, 1, tokio::sync::oneshot::channel().0, true);
+        }
+        let (stalled_sequence, _shared_transaction) = backlog.start_search().unwrap();
+        let mut repetition_count = 0;
+        while let Some((sequence, _)) = backlog.start_search() {
+            match sequence == stalled_sequence {
+                true => repetition_count += 1,
+                false => backlog.finish_search(sequence, NeighborHints::default()),
+            }
+        }
+        assert_eq!(repetition_count, 1);
+        assert!(!backlog.is_batch_ready(0));
+        backlog.finish_search(stalled_sequence, NeighborHints::default());
+        assert_eq!(backlog.take_batch(0).transactions, writes);
+        backlog.finish_search(stalled_sequence, NeighborHints::default());
         assert_eq!(backlog.count_unfinished_searches(), 0);
     }
 }

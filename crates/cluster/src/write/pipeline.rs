@@ -21,6 +21,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use vecgraft_consensus::{Origin, ProposeError, Role};
 use vecgraft_model::{CommandError, LogIndex};
 use vecgraft_store::{Maintenance, Planner, Store, get_unix_ms};
+use vecgraft_threads::BusyCore;
 
 /// How often an idle pipeline looks for a role change or background work such as expiry.
 const IDLE_INTERVAL: Duration = Duration::from_millis(10);
@@ -292,6 +293,7 @@ impl<'a> Pipeline<'a> {
         let start_time = Instant::now();
         self.update_cluster_time();
         let (planner, store, transactions) = (&mut self.planner, &self.store, &batch.transactions);
+        let busy_core = (!transactions.is_empty()).then(BusyCore::count_for_writes);
         planner.hints = std::mem::take(&mut batch.hints);
         let planned = match is_planned_ahead {
             false => Some(planner.plan(store, transactions, &batch.maintenance, get_unix_ms())),
@@ -300,6 +302,7 @@ impl<'a> Pipeline<'a> {
             }
             true => None,
         };
+        drop(busy_core);
         let hints = std::mem::take(&mut planner.hints);
         let Some(planned) = planned else {
             context.writes.defer_batch(Batch { hints, ..batch });

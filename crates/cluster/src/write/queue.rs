@@ -13,6 +13,7 @@ use std::time::Duration;
 use tokio::sync::{Notify, oneshot};
 use vecgraft_model::{CommandError, LogIndex, Transaction};
 use vecgraft_store::{Maintenance, NeighborHints};
+use vecgraft_threads::BusyCore;
 
 /// Another lookahead thread is woken when each awake one has more writes than this waiting.
 const WRITES_PER_LOOKAHEAD_THREAD: usize = 3;
@@ -183,11 +184,16 @@ impl WriteQueue {
         let is_notified = !pending.lacks_lookahead_thread()
             && !(self.search_needed.wait_for(&mut pending, timeout)).timed_out();
         pending.awake_thread_count += usize::from(!is_notified);
+        let _core = BusyCore::count_for_writes();
         while pending.count_searchable_writes() > 0
             && let Some((sequence, transaction)) = pending.backlog.start_search()
         {
-            let hints = MutexGuard::unlocked(&mut pending, || search(&transaction));
-            pending.backlog.finish_search(sequence, transaction, hints);
+            let search_transaction = || {
+                let transaction = transaction;
+                search(&transaction)
+            };
+            let hints = MutexGuard::unlocked(&mut pending, search_transaction);
+            pending.backlog.finish_search(sequence, hints);
             if pending.is_batch_ready() {
                 self.work_added.notify_one();
             }

@@ -10,13 +10,19 @@ const MAX_BATCH_COUNT: u32 = 8;
 const MIN_PLAN_INTERVAL: Duration = Duration::from_millis(1);
 /// One slow commit must not delay the following batches.
 const MAX_PLAN_INTERVAL: Duration = Duration::from_millis(10);
+/// A record costs the primary about 0.5 ms of CPU time, and each replica a part of that. So a busy planner, whose
+/// plans take over this fraction of the interval, lengthens it up to `MAX_BUSY_PLAN_INTERVAL`.
+const BUSY_PLAN_DIVISOR: u32 = 4;
+const MAX_BUSY_PLAN_INTERVAL: Duration = Duration::from_millis(3);
 
 pub(super) struct Window {
     sender: Sender<Option<Duration>>,
     completions: Receiver<Option<Duration>>,
     batch_count: u32,
     plan_time: Instant,
-    plan_interval: Duration,
+    /// The least times between two plans that the last commit and the last plan call for.
+    commit_interval: Duration,
+    busy_interval: Duration,
     /// Set once a batch has failed.
     pub has_failed: bool,
 }
@@ -29,7 +35,8 @@ impl Window {
             completions,
             batch_count: 0,
             plan_time: Instant::now(),
-            plan_interval: MIN_PLAN_INTERVAL,
+            commit_interval: MIN_PLAN_INTERVAL,
+            busy_interval: Duration::ZERO,
             has_failed: false,
         }
     }
@@ -42,6 +49,7 @@ impl Window {
     /// `None` if it fails.
     pub fn add_batch(&mut self, plan_time: Instant) -> Sender<Option<Duration>> {
         (self.batch_count, self.plan_time) = (self.batch_count + 1, plan_time);
+        self.busy_interval = (plan_time.elapsed() * BUSY_PLAN_DIVISOR).min(MAX_BUSY_PLAN_INTERVAL);
         self.sender.clone()
     }
 
@@ -54,7 +62,7 @@ impl Window {
         };
         self.batch_count -= 1;
         self.has_failed |= completion.is_none();
-        self.plan_interval = (completion.unwrap_or_default() / MAX_BATCH_COUNT)
+        self.commit_interval = (completion.unwrap_or_default() / MAX_BATCH_COUNT)
             .clamp(MIN_PLAN_INTERVAL, MAX_PLAN_INTERVAL);
         true
     }
@@ -63,7 +71,8 @@ impl Window {
     pub fn wait_for_capacity(&mut self) {
         while self.wait_for_batch(match self.batch_count {
             MAX_BATCH_COUNT.. => Duration::MAX,
-            _ => self.plan_interval.saturating_sub(self.plan_time.elapsed()),
+            _ => (self.commit_interval.max(self.busy_interval))
+                .saturating_sub(self.plan_time.elapsed()),
         }) {}
     }
 

@@ -5,6 +5,7 @@
 //! documents would block the rest of its pipeline.
 
 use std::time::Duration;
+use vecgraft_threads::must_yield_to_writes;
 
 const MAX_CHEAP_CPU_TIME: Duration = Duration::from_millis(2);
 const MAX_MEDIUM_CPU_TIME: Duration = Duration::from_millis(32);
@@ -53,6 +54,9 @@ impl CostClass {
     }
 }
 
+/// The least pause ratio while writes need the core.
+const WRITE_PAUSE_RATIO: u32 = 8;
+
 /// Returns how long a read may run after `pause`. Learning of the writes meanwhile takes `catch_up_time`,
 /// which must not use up its share.
 pub(super) fn compute_slice(
@@ -61,5 +65,6 @@ pub(super) fn compute_slice(
     catch_up_time: Duration,
 ) -> Duration {
     let pause = pause.min(MAX_COMPENSATED_PAUSE);
+    let pause_ratio = pause_ratio.max(WRITE_PAUSE_RATIO * u32::from(must_yield_to_writes()));
     pause / pause_ratio + catch_up_time.min(pause)
 }

@@ -13,11 +13,11 @@ use std::cell::Cell;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 use tokio::task;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use vecgraft_model::CommandError;
 use vecgraft_store::CatchUpClock;
 use vecgraft_suspension::set_job_backlog;
-use vecgraft_threads::read_thread_cpu_time;
+use vecgraft_threads::{BusyCore, WRITE_PAUSE, must_yield_to_writes, read_thread_cpu_time};
 
 /// A search pauses at the first step that ends after this time.
 const SLICE: Duration = Duration::from_micros(200);
@@ -121,7 +121,7 @@ impl Ticket<'_> {
 impl LoopTurn {
     /// Calls `run` with the time at which the search must pause.
     pub fn run_slice<Output>(&mut self, run: impl FnOnce(Instant) -> Output) -> Output {
-        let start_time = Instant::now();
+        let (start_time, _core) = (Instant::now(), BusyCore::count_for_search());
         let output = run(start_time + self.slice_end.saturating_sub(self.run_time));
         let run_time = start_time.elapsed();
         self.run_time += run_time;
@@ -243,11 +243,19 @@ async fn poll_sockets_if_due() {
 async fn poll_sockets() {
     // Commits preempt the loop, and must not make their own writes wait longer for the next poll.
     let (start_time, start_search_time) = (read_thread_cpu_time(), SEARCH_TIME.get());
-    task::yield_now().await;
+    let must_pause = must_yield_to_writes();
+    match must_pause {
+        true => sleep(WRITE_PAUSE).await,
+        false => task::yield_now().await,
+    }
     let poll_time =
         (read_thread_cpu_time() - start_time).saturating_sub(SEARCH_TIME.get() - start_search_time);
     let budget = (poll_time * SEARCH_TIME_RATIO).clamp(SLICE, MAX_SEARCH_BUDGET);
-    let budget = if HAS_FORWARDED.take() { SLICE } else { budget };
+    let budget = if HAS_FORWARDED.take() || must_pause {
+        SLICE
+    } else {
+        budget
+    };
     POLL_SEARCH_TIME.set(SEARCH_TIME.get() + budget);
 }
 
@@ -260,6 +268,7 @@ mod tests {
     use tokio::task::JoinSet;
     use vecgraft_model::CommandError;
     use vecgraft_store::CatchUpClock;
+    use vecgraft_threads::{BusyCore, WRITE_PAUSE, get_core_count};
 
     #[derive(Default)]
     struct Counts {
@@ -357,6 +366,19 @@ mod tests {
         for (foreign_slice_count, restart_count) in searches.join_all().await {
             assert!(foreign_slice_count < SEARCH_COUNT && restart_count <= 1);
         }
+    }
+
+    #[tokio::test]
+    async fn pause_after_each_slice_while_writes_use_all_cores() {
+        const SLICE_COUNT: u32 = 8;
+        let _cores = Vec::from_iter((0..get_core_count()).map(|_| BusyCore::count_for_writes()));
+        let (start_time, counts) = (Instant::now(), Arc::<Counts>::default());
+        let search = run_endless_search(Admission::new(1).into(), None, counts.clone());
+        let _search = tokio::spawn(search);
+        while counts.slice_count.load(Relaxed) <= SLICE_COUNT as usize {
+            tokio::task::yield_now().await;
+        }
+        assert!(start_time.elapsed() >= SLICE_COUNT * WRITE_PAUSE);
     }
 
     #[tokio::test]

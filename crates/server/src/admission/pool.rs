@@ -19,7 +19,7 @@ use vecgraft_store::{
     CancellationGuard, CatchUpClock, ReadScheduler, is_cancelled, is_reply_budget_contended,
     run_scheduled,
 };
-use vecgraft_threads::read_thread_cpu_time;
+use vecgraft_threads::{BusyCore, WRITE_PAUSE, must_yield_to_writes, read_thread_cpu_time};
 
 /// Reads that keep their thread, their position and their progress while they wait for the next class.
 const MAX_PARKED_PER_CORE: u32 = 16;
@@ -200,6 +200,7 @@ struct PoolScheduler {
     /// Without the pauses.
     run_time: Duration,
     pause_duration: Duration,
+    busy_core: Option<BusyCore>,
     /// The read cannot reach the limit of its class earlier. Reading the CPU time is a system call.
     next_cpu_check_time: Instant,
 }
@@ -219,6 +220,7 @@ impl PoolScheduler {
             slice: SCHEDULING_INTERVAL,
             run_time: Duration::ZERO,
             pause_duration: Duration::ZERO,
+            busy_core: None,
             next_cpu_check_time: now,
         }
     }
@@ -298,6 +300,7 @@ impl ReadScheduler for PoolScheduler {
 
     fn schedule_read(&mut self) -> bool {
         self.record_busy_time();
+        self.busy_core = None;
         self.update_class();
         let (start_time, catch_up_clock) = (Instant::now(), CatchUpClock::start_clock(self.is_knn));
         let has_backlog = self.pool.admission.is_overloaded()
@@ -305,6 +308,13 @@ impl ReadScheduler for PoolScheduler {
         let pause_ratio = self.class.get_pause_ratio(self.run_time, has_backlog);
         if self.class != CostClass::Cheap && self.turn.is_some() {
             self.pause_for_cheaper_reads(pause_ratio);
+        }
+        if must_yield_to_writes() {
+            std::thread::sleep(WRITE_PAUSE);
+        }
+        // A read with fewer permits mostly waits for its vectors.
+        if self.permit_count == PERMITS_PER_CORE {
+            self.busy_core = BusyCore::count_for_search();
         }
         // An event loop that has used its share of a core preempts no thread when a request wakes it.
         if self.pool.has_recent_loop_turn(self.resume_time) {
