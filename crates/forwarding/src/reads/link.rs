@@ -2,7 +2,7 @@
 //! a batch crosses no thread, and the batches of one turn of the loop share one frame.
 
 use super::messages::{
-    BatchId, BatchReply, HEARTBEAT_INTERVAL, MAX_FRAME_BYTES, ReadBatch, ReadMessage,
+    BatchEnd, BatchId, BatchReply, HEARTBEAT_INTERVAL, MAX_FRAME_BYTES, ReadBatch, ReadMessage,
 };
 use super::selection::{CostEstimator, SentBatch};
 use super::silence::SilenceDetector;
@@ -273,6 +273,9 @@ impl SharedState {
                 let end_time = now + reply.get_refusal_cost();
                 let answered_count = reply.outcomes.len();
                 (state.estimator).finish_batch(sent, answered_count, reply.position_wait, end_time);
+                if reply.end == BatchEnd::Behind {
+                    state.estimator.record_missing_position(now);
+                }
                 state.replies.insert(batch_id, reply);
                 waker.wake();
             }

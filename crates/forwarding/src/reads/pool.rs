@@ -90,23 +90,23 @@ impl LinkPool {
             || (self.links.lock().iter()).any(|link| link.is_open_and_silent())
     }
 
-    /// Returns how long a search would wait on the node with the shortest queue. A busy voter counts
-    /// only if all nodes are.
-    pub fn estimate_queue_delay(&self) -> Duration {
-        let (now, mut min_delay) = (Instant::now(), None);
-        for link in self.links.lock().iter() {
-            let estimate_delay = |estimator: &CostEstimator| {
-                (
-                    estimator.get_busy_voter_cost(),
-                    estimator.estimate_queue_delay(now),
-                )
-            };
-            match link.inspect_estimator(estimate_delay) {
-                Some((Duration::ZERO, Duration::ZERO)) => return Duration::ZERO,
-                delay => min_delay = min_delay.into_iter().chain(delay).min(),
-            }
-        }
-        min_delay.unwrap_or_default().1
+    /// Returns how long a search would wait on the node that [`Self::route_batch`] would select. Another node can
+    /// have a shorter queue because it lags, or lacks its vectors or spare cores.
+    pub fn estimate_queue_delay(&self, min_position: Position) -> Duration {
+        let now = Instant::now();
+        let get_cost = |estimator: &CostEstimator| {
+            let added_cost = get_holder_cost(estimator, now) + estimator.get_busy_voter_cost();
+            Some(
+                estimator
+                    .estimate_cost(min_position, now)
+                    .add_wait(added_cost),
+            )
+        };
+        (self.select_link(get_cost, &[]))
+            .and_then(|link| {
+                link.inspect_estimator(|estimator| estimator.estimate_queue_delay(now))
+            })
+            .unwrap_or_default()
     }
 
     /// Returns the cheapest link among those on which a search would wait less than `max_wait`.
@@ -162,11 +162,10 @@ impl LinkPool {
                 let behind_cost = policy.behind_cost
                     * u32::from(estimator.may_lack_position(min_position))
                     * (1 + u32::from(lagging_node == Some(estimator.target.identity)));
-                let holder_cost = 2 * PROHIBITIVE_COST * u32::from(estimator.lacks_holder(now));
                 // Once a node has lacked the position, a busy voter may be the only one that has it.
                 let voter_cost =
                     estimator.get_busy_voter_cost() * u32::from(policy.behind_cost.is_zero());
-                let added_cost = behind_cost + holder_cost + voter_cost;
+                let added_cost = behind_cost + get_holder_cost(estimator, now) + voter_cost;
                 (estimator.target.has_all_vectors || !policy.needs_all_vectors).then(|| {
                     estimator
                         .estimate_cost(min_position, now)
@@ -230,6 +229,10 @@ impl LinkPool {
             }
         }
     }
+}
+
+fn get_holder_cost(estimator: &CostEstimator, now: Instant) -> Duration {
+    2 * PROHIBITIVE_COST * u32::from(estimator.lacks_holder(now))
 }
 
 impl ReadBatch {

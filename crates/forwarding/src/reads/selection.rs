@@ -29,6 +29,8 @@ const MIN_LATENCY: Duration = Duration::from_micros(100);
 const REPORTED_WAIT_FACTOR: u32 = 2;
 /// A node that has reached no holder is the last choice for this long. Each try delays a read by seconds.
 const HOLDER_BACKOFF: Duration = Duration::from_secs(10);
+/// Counts as the wait of a read whose position a node has not reached in time.
+const MISSING_POSITION_WAIT: Duration = Duration::from_millis(500);
 const SPARE_UTILIZATION: f32 = 0.9;
 const ROUND_TRIP_HALF_LIFE: Duration = Duration::from_millis(250);
 
@@ -199,6 +201,11 @@ impl CostEstimator {
             .max(search_time * queue_length)
             .saturating_add(self.estimate_round_trip(now))
             .saturating_add(get_role_cost(self.target.role) + self.get_busy_voter_cost())
+    }
+
+    /// A node that gives up waiting would otherwise look faster than those with a queue, and get their reads first.
+    pub fn record_missing_position(&mut self, now: Instant) {
+        (self.position_wait).add_sample(MISSING_POSITION_WAIT.as_secs_f32(), now);
     }
 
     pub fn record_missing_holder(&mut self, now: Instant) {
@@ -458,6 +465,26 @@ mod tests {
         assert_eq!(estimator.estimate_queue_delay(now).as_millis() / 100, 4);
         estimator.finish_batch(batch, 0, Duration::ZERO, now);
         assert!(estimator.estimate_queue_delay(now) < queue_delay / 100);
+    }
+
+    #[test]
+    fn prefer_a_node_with_a_queue_to_one_that_keeps_lacking_the_position() {
+        let (now, wait) = (Instant::now(), Duration::from_millis(20));
+        let [mut lagging, mut loaded] = [0, 9].map(|position| {
+            let target = Target {
+                position: Position(position),
+                ..Target::default()
+            };
+            CostEstimator::new(target, now)
+        });
+        for _ in 0..16 {
+            let batch = lagging.start_batch(1, Position(9), now);
+            lagging.finish_batch(batch, 0, wait, now);
+            lagging.record_missing_position(now);
+        }
+        loaded.record_queue_delay(Duration::from_millis(100), now);
+        let get_total = |node: &CostEstimator| node.estimate_cost(Position(9), now).total;
+        assert!(get_total(&lagging) > get_total(&loaded));
     }
 
     #[test]

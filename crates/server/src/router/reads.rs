@@ -83,7 +83,7 @@ impl RoutedReads {
             &server.admission,
             requester,
             position,
-            links.estimate_queue_delay(),
+            links.estimate_queue_delay(position),
         ) else {
             return Ok(());
         };
