@@ -11,6 +11,7 @@
 mod backlog;
 mod cost_class;
 mod deadline;
+mod handover;
 mod load;
 mod loop_turn;
 mod memory_queue;
@@ -23,6 +24,7 @@ mod ticket;
 
 pub use backlog::SearchBacklog;
 pub use cost_class::CostClass;
+pub use handover::Handover;
 pub use load::{ClientWork, sample_load};
 pub use loop_turn::record_forwarded_batch;
 pub use pool::ReadPool;

@@ -78,7 +78,7 @@ impl ReadQueue {
         turn.expect("the semaphore is never closed")
     }
 
-    fn record_grant(&self, start_ns: u64, grant_ns: u64) {
+    pub(super) fn record_grant(&self, start_ns: u64, grant_ns: u64) {
         let previous_ns = self.last_grant_ns.swap(grant_ns, Relaxed).max(start_ns);
         let mean_ns = self.mean_interval_ns.load(Relaxed);
         let interval_ns = (grant_ns.saturating_sub(previous_ns)).min(MAX_INTERVAL_RATIO * mean_ns);

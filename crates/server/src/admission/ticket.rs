@@ -16,6 +16,8 @@ use vecgraft_model::CommandError;
 const MAX_SUSPENDED_COUNT: u32 = 32;
 /// The same for the searches of the other classes.
 const MAX_LONG_COUNT: u32 = 16;
+/// Searches that are on their way to one event loop.
+const MAX_HANDOVER_COUNT: u32 = 8;
 /// A read that mostly waits for the disk or a holder takes one permit, and any other takes a core's.
 pub(super) const PERMITS_PER_CORE: u32 = 4;
 /// How often a read that waits for a costlier class or on another node checks its deadline, and whether its client has left.
@@ -49,6 +51,7 @@ pub(super) struct LoopState {
     pub long_class_queue: ReadQueue,
     pub long_turn_queue: ReadQueue,
     pub long_stack_queue: ReadQueue,
+    pub handover_queue: ReadQueue,
     pub backlog: BacklogCounters,
     counters: LoopCounters,
 }
@@ -59,6 +62,7 @@ impl LoopState {
         self.turn_queue.get_waiter_count()
             + self.turn_queue.count_held_permits()
             + self.long_stack_queue.count_held_permits()
+            + self.handover_queue.count_held_permits()
     }
 
     /// `class` must not be the cheap one.
@@ -112,6 +116,7 @@ impl Admission {
             long_class_queue: ReadQueue::new(PERMITS_PER_CORE),
             long_turn_queue: ReadQueue::new(1),
             long_stack_queue: ReadQueue::new(MAX_LONG_COUNT),
+            handover_queue: ReadQueue::new(MAX_HANDOVER_COUNT),
             backlog: BacklogCounters::default(),
             counters: LoopCounters::default(),
         };
@@ -121,6 +126,11 @@ impl Admission {
             is_overloaded: AtomicBool::new(false),
             load_bits: Default::default(),
         }
+    }
+
+    /// Returns whether several searches run on the event loop `loop_index`, or wait for it.
+    pub fn is_loop_contended(&self, loop_index: usize) -> bool {
+        self.event_loops[loop_index].count_searches() > 1
     }
 
     /// Fails if the search has waited too long already. `timeout` is its `TIMEOUT` option.

@@ -1,16 +1,20 @@
-//! Runs a search on its event loop, on a stack of its own. The loop serves others between its slices, and
+//! Runs a search on an event loop, on a stack of its own. The loop serves others between its slices, and
 //! while it waits for its vectors.
 
 use super::output::{PoolEntry, ReadFailure};
+use super::pool_reads::CONTENTION_POLL_INTERVAL;
 use super::scratch::{ScratchList, SearchScratch};
-use crate::admission::{CostClass, Ticket};
-use crate::requester::{ReadRequest, Requester, WaitReason};
+use crate::admission::{CostClass, Handover, Ticket};
+use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
 use crate::server::Server;
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Instant;
-use vecgraft_model::{CommandError, ReadCommand, SearchRequest};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+use vecgraft_cluster::Node;
+use vecgraft_model::{CommandError, ReadCommand, SearchRequest, SearchResponse};
 use vecgraft_store::{
     CancellationGuard, ReadMeter, ReadScheduler, ReplyCharge, Shortage, Store, run_scheduled,
 };
@@ -60,6 +64,38 @@ fn start_search(
     (SuspendableJob::new(stack, || run_search(&())), cancellation)
 }
 
+/// Serves the client of a search while that waits.
+trait Waiter: Send {
+    fn serve_until<T: Send>(
+        &mut self,
+        reason: WaitReason,
+        future: impl Future<Output = T> + Send,
+    ) -> impl Future<Output = Result<T, CloseReason>> + Send;
+}
+
+impl<R: Requester> Waiter for R {
+    fn serve_until<T: Send>(
+        &mut self,
+        reason: WaitReason,
+        future: impl Future<Output = T> + Send,
+    ) -> impl Future<Output = Result<T, CloseReason>> + Send {
+        self.wait_for(reason, future)
+    }
+}
+
+/// The client is on another event loop.
+struct DetachedWaiter;
+
+impl Waiter for DetachedWaiter {
+    async fn serve_until<T: Send>(
+        &mut self,
+        _: WaitReason,
+        future: impl Future<Output = T> + Send,
+    ) -> Result<T, CloseReason> {
+        Ok(future.await)
+    }
+}
+
 /// Writes the reply to `request`, a single search, or returns how it must begin again on the pool.
 pub(super) async fn try_search_on_loop(
     server: &Server,
@@ -67,12 +103,88 @@ pub(super) async fn try_search_on_loop(
     ticket: &Ticket<'_>,
     request: &mut ReadRequest,
 ) -> Result<Option<PoolEntry>, ReadFailure> {
-    let node = &server.node;
+    // The event loop of a search from a link has been selected already.
+    let handover =
+        (requester.find_client()).and_then(|_| ticket.start_handover(requester.get_loop_index()));
+    if let Some(handover) = handover {
+        return Box::pin(search_on_other_loop(server, requester, handover, request)).await;
+    }
+    let (scratch, _charge) = match run_search(&server.node, requester, ticket, request).await? {
+        Ok(output) => output,
+        Err(pool_entry) => return Ok(Some(pool_entry)),
+    };
+    let pool_entry = try_write_response(requester, request, &scratch.response);
+    return_scratch(scratch, server.event_loops.len());
+    Ok(pool_entry)
+}
+
+async fn search_on_other_loop(
+    server: &Server,
+    requester: &mut impl Requester,
+    handover: Handover,
+    request: &mut ReadRequest,
+) -> Result<Option<PoolEntry>, ReadFailure> {
+    let (node, admission) = (server.node.clone(), server.admission.clone());
+    let (loop_index, loop_count) = (handover.loop_index, server.event_loops.len());
+    let mut moved_request = ReadRequest {
+        reads: std::mem::take(&mut request.reads),
+        ..ReadRequest::default()
+    };
+    let task = server.event_loops[loop_index].runtime.spawn(async move {
+        let ticket = handover.into_ticket(&admission);
+        let result = run_search(&node, &mut DetachedWaiter, &ticket, &mut moved_request).await?;
+        let result = result.map(|(mut scratch, charge)| {
+            let response = scratch.take_response();
+            return_scratch(scratch, loop_count);
+            (response, charge)
+        });
+        Ok::<_, ReadFailure>((moved_request.reads, result))
+    });
+    let mut task = AbortOnDropHandle::new(task);
+    let result;
+    (request.reads, result) = loop {
+        let is_contended = server.admission.is_loop_contended(loop_index);
+        let wait = timeout(CONTENTION_POLL_INTERVAL, &mut task);
+        if let Ok(output) = requester
+            .wait_for(WaitReason::Execution { is_contended }, wait)
+            .await?
+        {
+            break output.expect("an event loop runs until the process exits")?;
+        }
+    };
+    Ok(result.map_or_else(Some, |(response, _charge)| {
+        try_write_response(requester, request, &response)
+    }))
+}
+
+fn return_scratch(scratch: Box<SearchScratch>, loop_count: usize) {
+    SPARE_SCRATCH.with_borrow_mut(|list| list.return_scratch(scratch, loop_count));
+}
+
+fn try_write_response(
+    requester: &mut impl Requester,
+    request: &ReadRequest,
+    response: &SearchResponse,
+) -> Option<PoolEntry> {
+    if !requester.try_reserve_reply(response.get_max_encoded_bytes()) {
+        return Some(CostClass::Cheap.into());
+    }
+    requester.write_search_response(&request.shape, response);
+    None
+}
+
+/// Must be called on the event loop of `ticket`. The scratch memory has the response.
+async fn run_search(
+    node: &Node,
+    waiter: &mut impl Waiter,
+    ticket: &Ticket<'_>,
+    request: &mut ReadRequest,
+) -> Result<Result<(Box<SearchScratch>, ReplyCharge), PoolEntry>, ReadFailure> {
     let turn = ticket.wait_for_loop_turn(node.get_serving_store()?.may_block_on_vectors());
-    let mut turn = requester.wait_for(WaitReason::Queue, turn).await??;
+    let mut turn = waiter.serve_until(WaitReason::Queue, turn).await??;
     let store = node.get_serving_store()?.clone();
     let Ok(stack) = JobStack::take_spare() else {
-        return Ok(Some(CostClass::Cheap.into()));
+        return Ok(Err(CostClass::Cheap.into()));
     };
     let (mut job, mut _cancellation) = start_search(stack, store, request);
     let (search, scratch, result) = loop {
@@ -99,7 +211,7 @@ pub(super) async fn try_search_on_loop(
             Ok(output)
         };
         let run_slice = ticket.run_until_deadline(run_slice);
-        if let Some(output) = requester.wait_for(reason, run_slice).await?.flatten()? {
+        if let Some(output) = waiter.serve_until(reason, run_slice).await?.flatten()? {
             break output;
         }
         let Some(search) = discarded_search else {
@@ -107,26 +219,17 @@ pub(super) async fn try_search_on_loop(
         };
         request.reads.push(ReadCommand::Search(search));
         let Ok(stack) = JobStack::take_spare() else {
-            return Ok(Some(CostClass::MediumKnn.into()));
+            return Ok(Err(CostClass::MediumKnn.into()));
         };
         (job, _cancellation) = start_search(stack, node.get_serving_store()?.clone(), request);
     };
     request.reads.push(ReadCommand::Search(search));
-    let (result, _charge) = match result {
-        Ok(output) => output,
-        Err(shortage) => return Ok(Some(shortage.into())),
-    };
-    let pool_entry = match result {
-        Ok(()) if requester.try_reserve_reply(scratch.response.get_max_encoded_bytes()) => {
-            requester.write_search_response(&request.shape, &scratch.response);
-            Ok(None)
-        }
-        Ok(()) => Ok(Some(CostClass::Cheap.into())),
-        Err(error) if error.is_loading() => Ok(Some(CostClass::MediumKnn.into())),
-        Err(error) => Err(error.into()),
-    };
-    SPARE_SCRATCH.with_borrow_mut(|list| list.return_scratch(scratch, server.event_loops.len()));
-    pool_entry
+    match result {
+        Ok((Ok(()), charge)) => Ok(Ok((scratch, charge))),
+        Ok((Err(error), _)) if error.is_loading() => Ok(Err(CostClass::MediumKnn.into())),
+        Ok((Err(error), _)) => Err(error.into()),
+        Err(shortage) => Ok(Err(shortage.into())),
+    }
 }
 
 #[cfg(test)]

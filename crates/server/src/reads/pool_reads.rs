@@ -24,8 +24,8 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_READ_ATTEMPT_COUNT: u32 = 4;
 /// The most that polling adds to `LOADING_TIMEOUT`.
 const LOADING_POLL_INTERVAL: Duration = Duration::from_millis(10);
-/// How often a read on the pool checks whether others wait for it.
-const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How often a read on another thread checks whether others wait for it.
+pub(super) const CONTENTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The pool has far more threads than reads that run at once, so they share their scratch memory.
 static SPARE_SCRATCH: LazyLock<Mutex<ScratchList>> = LazyLock::new(Mutex::default);
