@@ -7,6 +7,7 @@ mod column;
 mod layout;
 mod scale;
 mod selection;
+mod value_set;
 mod writer;
 
 pub use layout::EntryLayout;

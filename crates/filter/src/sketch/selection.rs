@@ -3,40 +3,27 @@
 //! Invariant: the result includes the entry of every match. A term without sketches accepts all entries.
 
 use super::Sketches;
-use super::column::{Page, SketchColumn, summarize_sketches};
-use super::layout::PAGE_ENTRY_COUNT;
+use super::column::SketchColumn;
+use super::value_set::{GROUP_PAGE_COUNT, ValueSet};
 use crate::compiler::CompiledFilter;
-use crate::fingerprint::{NO_TERM, SEVERAL_TERMS};
+use crate::fingerprint::NO_TERM;
 use crate::predicate::Predicate;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
-
-/// Pages that are evaluated together, one term after the other.
-const GROUP_PAGE_COUNT: usize = 512;
-/// Pages that are requested together, one block before they are read.
-const BLOCK_PAGE_COUNT: usize = 32;
-/// With more comparisons than this, looking each sketch up in a bit set is faster.
-const MAX_COMPARISON_COUNT: usize = 16;
-const SET_WORD_COUNT: usize = (1 << u16::BITS) / u64::BITS as usize;
 
 /// A filter in terms of one [`Sketches`].
 pub struct SketchFilter(Condition);
 
 enum Condition {
-    All(Vec<Condition>),
+    All(Vec<Conjunct>),
     Any(Vec<Condition>),
     Values(ValueSet),
 }
 
-/// The sketches of one column that lie in one of `ranges` or have all bits of one of `signatures`.
-struct ValueSet {
-    column: Arc<SketchColumn>,
-    /// None is empty.
-    ranges: Vec<RangeInclusive<u16>>,
-    signatures: Vec<u16>,
-    /// These are set by `prepare_lookups`.
-    summary: u64,
-    bits: Option<Box<[u64; SET_WORD_COUNT]>>,
+/// A conjunction tests first the operand that has so far left the lowest fraction of its pages to the others.
+struct Conjunct {
+    condition: Condition,
+    tested_page_count: usize,
+    kept_page_count: usize,
 }
 
 impl Sketches {
@@ -61,6 +48,11 @@ impl Sketches {
                     .iter()
                     .map(convert)
                     .filter(|one| !one.is_true())
+                    .map(|condition| Conjunct {
+                        condition,
+                        tested_page_count: 0,
+                        kept_page_count: 0,
+                    })
                     .collect(),
             ),
             (Predicate::And(operands) | Predicate::Or(operands), _) => {
@@ -99,20 +91,13 @@ impl Sketches {
             (_, Some(_), true) => ranges.push(NO_TERM + 1..=u16::MAX),
             (_, None, true) => return None,
         }
-        let column = column.clone();
-        Some(ValueSet {
-            column,
-            ranges,
-            signatures,
-            summary: 0,
-            bits: None,
-        })
+        Some(ValueSet::new(column.clone(), ranges, signatures))
     }
 }
 
 impl SketchFilter {
     /// Clears the bits of `masks`, one for each of `pages`, whose entries cannot match.
-    pub fn select_entries(&self, pages: &[u32], masks: &mut [u64]) {
+    pub fn select_entries(&mut self, pages: &[u32], masks: &mut [u64]) {
         for (pages, masks) in pages
             .chunks(GROUP_PAGE_COUNT)
             .zip(masks.chunks_mut(GROUP_PAGE_COUNT))
@@ -152,17 +137,28 @@ impl Condition {
 
     fn prepare_lookups(&mut self) {
         match self {
-            Self::All(operands) | Self::Any(operands) => {
-                operands.iter_mut().for_each(Self::prepare_lookups)
+            Self::All(operands) => {
+                (operands.iter_mut()).for_each(|one| one.condition.prepare_lookups())
             }
+            Self::Any(operands) => operands.iter_mut().for_each(Self::prepare_lookups),
             Self::Values(set) => set.prepare_lookups(),
         }
     }
 
-    fn select_entries(&self, pages: &[u32], masks: &mut [u64]) {
+    fn select_entries(&mut self, pages: &[u32], masks: &mut [u64]) {
         match self {
             Self::All(operands) => {
-                (operands.iter()).for_each(|one| one.select_entries(pages, masks))
+                let count_pages = |masks: &[u64]| masks.iter().filter(|&&mask| mask != 0).count();
+                let mut page_count = count_pages(masks);
+                for operand in &mut *operands {
+                    operand.condition.select_entries(pages, masks);
+                    operand.tested_page_count += page_count;
+                    page_count = count_pages(masks);
+                    operand.kept_page_count += page_count;
+                }
+                operands.sort_by_key(|one| {
+                    (one.kept_page_count + 1) * GROUP_PAGE_COUNT / (one.tested_page_count + 1)
+                });
             }
             Self::Any(operands) => {
                 let (candidates, mut selected) = (masks.to_vec(), Vec::new());
@@ -176,83 +172,4 @@ impl Condition {
             Self::Values(set) => set.select_entries(pages, masks),
         }
     }
-}
-
-impl ValueSet {
-    fn prepare_lookups(&mut self) {
-        let signature_range = (!self.signatures.is_empty()).then_some(SEVERAL_TERMS..=u16::MAX);
-        let ranges = self.ranges.iter().chain(&signature_range);
-        self.summary = ranges
-            .clone()
-            .fold(0, |bits, range| bits | summarize_sketches(range));
-        if self.ranges.len() + self.signatures.len() > MAX_COMPARISON_COUNT {
-            let bits = self.bits.insert(Box::new([0; SET_WORD_COUNT]));
-            for range in ranges {
-                let (first, last) = (usize::from(*range.start()), usize::from(*range.end()));
-                for (word, start) in bits[first / 64..=last / 64]
-                    .iter_mut()
-                    .zip((first / 64 * 64..).step_by(64))
-                {
-                    *word |= u64::MAX << first.saturating_sub(start)
-                        & u64::MAX >> (start + 63).saturating_sub(last);
-                }
-            }
-        }
-    }
-
-    /// Takes at most `GROUP_PAGE_COUNT` pages.
-    fn select_entries(&self, pages: &[u32], masks: &mut [u64]) {
-        let get_summary = self.column.create_summary_getter();
-        let (mut read_pages, mut indexes) = ([0; GROUP_PAGE_COUNT], [0_u16; GROUP_PAGE_COUNT]);
-        let mut read_count = 0;
-        for (&page, mask) in pages.iter().zip(&mut *masks) {
-            *mask *= u64::from(get_summary(page) & self.summary != 0);
-        }
-        for (index, (&page, &mask)) in pages.iter().zip(&*masks).enumerate() {
-            (read_pages[read_count], indexes[read_count]) = (page, index as u16);
-            read_count += usize::from(mask != 0);
-        }
-        let blocks = read_pages[..read_count].chunks(BLOCK_PAGE_COUNT);
-        let (mut later_blocks, mut sketches) = (blocks.clone(), [0; PAGE_ENTRY_COUNT]);
-        (self.column).prefetch_pages(later_blocks.next().unwrap_or_default());
-        for (block, indexes) in blocks.zip(indexes.chunks(BLOCK_PAGE_COUNT)) {
-            (self.column).prefetch_pages(later_blocks.next().unwrap_or_default());
-            for (&page, &index) in block.iter().zip(indexes) {
-                self.column.load_page(page, &mut sketches);
-                masks[usize::from(index)] &= self.find_members(&sketches);
-            }
-        }
-    }
-
-    #[inline(always)]
-    fn find_members(&self, sketches: &Page) -> u64 {
-        let mut flags = [0_u8; PAGE_ENTRY_COUNT];
-        if let Some(bits) = &self.bits {
-            for (flag, &sketch) in flags.iter_mut().zip(sketches) {
-                *flag = (bits[usize::from(sketch) / 64] >> (sketch % 64)) as u8 & 1;
-            }
-            return pack_flags(&flags);
-        }
-        for range in &self.ranges {
-            let (first, span) = (*range.start(), range.end() - range.start());
-            for (flag, sketch) in flags.iter_mut().zip(sketches) {
-                *flag |= u8::from(sketch.wrapping_sub(first) <= span);
-            }
-        }
-        for &signature in &self.signatures {
-            for (flag, sketch) in flags.iter_mut().zip(sketches) {
-                *flag |= u8::from(sketch & signature == signature);
-            }
-        }
-        pack_flags(&flags)
-    }
-}
-
-/// Returns one bit for each of `flags`, which are 0 or 1.
-#[inline(always)]
-fn pack_flags(flags: &[u8; PAGE_ENTRY_COUNT]) -> u64 {
-    // The product has the lowest bit of each byte in its highest byte.
-    let pack_bytes =
-        |bytes: &[u8; 8]| u64::from_le_bytes(*bytes).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-    (flags.as_chunks().0.iter()).rfold(0, |bits, bytes| bits << 8 | pack_bytes(bytes))
 }

@@ -190,7 +190,7 @@ impl Catalog {
         let select_entries = |filter: Filter| {
             let filter = CompiledFilter::compile_filter(&filter, definition).unwrap();
             let mut masks = vec![u64::MAX; pages.len()];
-            let sketch_filter = table.sketches.convert_filter(members, &filter).unwrap();
+            let mut sketch_filter = table.sketches.convert_filter(members, &filter).unwrap();
             sketch_filter.select_entries(&pages, &mut masks);
             masks
         };
