@@ -171,11 +171,48 @@ impl<'a, Reader: IndexReader> Evaluator<'a, Reader> {
         });
         let mut operands = operands.into_iter();
         let candidates = candidates
+            .or_else(|| {
+                let rows = self.intersect_ranges(operands.as_slice())?;
+                operands.nth(1);
+                Some(rows)
+            })
             .or_else(|| Some(self.select_rows(operands.next()?)))
             .unwrap_or_else(|| self.select_members());
         operands.fold(candidates, |rows, operand| {
             self.restrict_rows(rows, operand, false)
         })
+    }
+
+    /// Selects the matches of the first two of `operands`, if those are NUMERIC conditions that are both
+    /// cheapest to list. Their entries are tested as they arrive from memory, and none is stored.
+    fn intersect_ranges(&mut self, operands: &[&Predicate]) -> Option<Rows> {
+        let [
+            narrower @ Predicate::Numeric {
+                field_index: first_field_index,
+                keys: first_keys,
+            },
+            wider @ Predicate::Numeric { field_index, keys },
+            ..,
+        ] = operands
+        else {
+            return None;
+        };
+        let [narrower_count, wider_count] =
+            [narrower, wider].map(|own| self.estimate_selection_cost(own));
+        if narrower_count > MAX_LIST_LENGTH || wider_count >= narrower_count * COLUMN_COST {
+            return None;
+        }
+        let (mut bits, mut rows) = (RowBits::new(), Vec::new());
+        self.read_segment(|segment| {
+            (segment.read_numbers(*field_index))
+                .visit_entries(keys, |entries| bits.insert_rows(entries));
+        });
+        self.read_segment(|segment| {
+            (segment.read_numbers(*first_field_index)).visit_entries(first_keys, |entries| {
+                bits.append_selected(entries, segment.first_row, &mut rows);
+            });
+        });
+        Some(Rows::List(rows))
     }
 
     /// Returns the cost of selecting a predicate without operands, which is about its match count.

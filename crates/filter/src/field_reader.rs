@@ -26,6 +26,7 @@ pub struct FieldReader<'a> {
 }
 
 impl FilterIndex {
+    #[inline]
     pub fn read_field(&self, field_index: usize) -> FieldReader<'_> {
         FieldReader {
             segments: &self.segments,
@@ -152,10 +153,10 @@ impl<'a> FieldReader<'a> {
 
     #[inline]
     pub(crate) fn has_any_term(&mut self, terms: &TermSet, row: u32) -> bool {
-        terms.check_candidates(self.get_column_value(row) as u16, |term| {
+        let fingerprint = self.get_column_value(row) as u16;
+        terms.check_candidates(fingerprint, |term| {
             (self.lock_field(row))
-                .and_then(|field| field.get_terms().find_postings(term))
-                .is_some_and(|postings| postings.contains_row(row))
+                .is_some_and(|field| field.get_terms().has_term(term, row, fingerprint))
         })
     }
 

@@ -2,14 +2,26 @@
 //!
 //! It is `NO_TERM`, a hash of the row's only term, or `SEVERAL_TERMS` with a Bloom filter of its terms.
 
+use std::ops::RangeInclusive;
+
 pub(crate) const NO_TERM: u16 = 0;
 pub(crate) const SEVERAL_TERMS: u16 = 1 << 15;
 const BLOOM_BIT_COUNT: u16 = 15;
+/// A fingerprint has the bits above this many of the low half of a hash. Those also order a `TermTable`.
+const HASH_SHIFT: u32 = u32::BITS - SEVERAL_TERMS.ilog2();
 
 /// Returns the fingerprint of a row whose only term has `hash`.
 #[inline]
 pub(crate) fn compute_fingerprint(hash: u64) -> u16 {
-    ((hash >> 32) as u16 % SEVERAL_TERMS).max(NO_TERM + 1)
+    ((hash as u32 >> HASH_SHIFT) as u16).max(NO_TERM + 1)
+}
+
+/// Returns the low halves of the hashes that have the same fingerprint as `hash`.
+#[inline]
+pub(crate) fn find_colliding_hashes(hash: u64) -> RangeInclusive<u32> {
+    let fingerprint = u32::from(compute_fingerprint(hash));
+    let first_hash = u32::from(fingerprint > 1) * (fingerprint << HASH_SHIFT);
+    first_hash..=fingerprint << HASH_SHIFT | u32::MAX >> (u32::BITS - HASH_SHIFT)
 }
 
 /// Returns the bits that are set for a row with the terms of `fingerprint` and others.

@@ -1,7 +1,7 @@
 //! Sets of the rows of one segment, as an evaluation builds them.
 
 use crate::postings::Postings;
-use crate::segment_rows::SEGMENT_ROW_COUNT;
+use crate::segment_rows::{SEGMENT_ROW_COUNT, get_segment_index, get_segment_rows};
 use roaring::RoaringBitmap;
 
 /// A larger set is cheaper as a bitmap: Roaring stores it as bits, and a smaller one as sorted arrays.
@@ -10,42 +10,55 @@ pub(crate) const MAX_LIST_LENGTH: usize = SEGMENT_ROW_COUNT as usize / 8;
 const MAX_COMPARISON_SORT_LENGTH: usize = 96;
 /// Up to this length a sort costs less than a pass over the bits of a segment.
 const MAX_SORTED_LENGTH: usize = 2048;
+/// This many lookups in a bitmap cost less than clearing the bits of a segment.
+const MAX_LOOKUP_COUNT: usize = 32;
+/// A lookup in a sparse bitmap is a binary search, and costs as much as listing this many of its rows.
+const ROWS_PER_LOOKUP: usize = 24;
 const DIGIT_BITS: u32 = SEGMENT_ROW_COUNT.ilog2().div_ceil(2);
-const BYTE_COUNT: usize = (SEGMENT_ROW_COUNT / u8::BITS) as usize;
+const WORD_COUNT: usize = (SEGMENT_ROW_COUNT / u64::BITS) as usize;
+/// The rows that `RowBits::append_selected` tests between two appends.
+const CHUNK_LENGTH: usize = 256;
 
-/// One bit for each row of a segment.
-pub(crate) struct RowBits(Box<[u8; BYTE_COUNT]>);
+/// One bit for each row of a segment. It uses only the offset of a row in its segment.
+pub(crate) struct RowBits(Box<[u64; WORD_COUNT]>);
 
 impl RowBits {
     pub fn new() -> Self {
-        Self((vec![0; BYTE_COUNT].try_into()).expect("the vector must have BYTE_COUNT bytes"))
-    }
-
-    /// A table lookup takes fewer instructions than a variable shift without BMI2.
-    #[inline(always)]
-    fn locate_bit(row: u32) -> (usize, u8) {
-        const MASKS: [u8; 8] = [1, 2, 4, 8, 16, 32, 64, 128];
-        (row as usize / 8 % BYTE_COUNT, MASKS[row as usize % 8])
+        Self((vec![0; WORD_COUNT].try_into()).expect("the vector must have WORD_COUNT words"))
     }
 
     #[inline(always)]
     pub fn contains_row(&self, row: u32) -> bool {
-        let (index, mask) = Self::locate_bit(row);
-        self.0[index] & mask != 0
+        self.0[row as usize / 64 % WORD_COUNT] >> (row % 64) & 1 == 1
     }
 
-    /// Uses only the offset of each row in its segment.
     #[inline]
     pub fn insert_rows(&mut self, rows: &[u32]) {
-        let bytes = &mut *self.0;
+        let words = &mut *self.0;
         for &row in rows {
-            let (index, mask) = Self::locate_bit(row);
-            bytes[index] |= mask;
+            words[row as usize / 64 % WORD_COUNT] |= 1 << (row % 64);
+        }
+    }
+
+    /// Appends those of `rows` whose bits are set to `output`, as rows of the segment at `first_row`.
+    #[inline]
+    pub fn append_selected(&self, rows: &[u32], first_row: u32, output: &mut Vec<u32>) {
+        for chunk in rows.chunks(CHUNK_LENGTH) {
+            let (mut selected, mut count) = ([0; CHUNK_LENGTH], 0);
+            for &row in chunk {
+                selected[count % CHUNK_LENGTH] = row;
+                count += usize::from(self.contains_row(row));
+            }
+            output.extend(
+                selected[..count]
+                    .iter()
+                    .map(|row| first_row + row % SEGMENT_ROW_COUNT),
+            );
         }
     }
 
     pub fn to_bitmap(&self, first_row: u32) -> RoaringBitmap {
-        RoaringBitmap::from_lsb0_bytes(first_row, &self.0[..])
+        RoaringBitmap::from_lsb0_bytes(first_row, bytemuck::cast_slice(&self.0[..]))
     }
 }
 
@@ -114,6 +127,9 @@ impl Rows {
 
     pub fn restrict_to_bitmap(mut self, others: &RoaringBitmap, is_negated: bool) -> Self {
         match &mut self {
+            Self::List(rows) if let Some(others) = list_sparse_rows(others, rows) => {
+                return self.restrict_rows(Self::List(others), is_negated);
+            }
             Self::List(rows) => retain_listed(rows, |row| others.contains(row) != is_negated),
             Self::Bitmap(rows) if is_negated => *rows -= others,
             Self::Bitmap(rows) => *rows &= others,
@@ -173,6 +189,18 @@ impl RowUnion {
     }
 }
 
+/// Lists the rows of `bitmap` in the segment of `rows`, if that is cheaper than looking each of `rows` up.
+fn list_sparse_rows(bitmap: &RoaringBitmap, rows: &[u32]) -> Option<Vec<u32>> {
+    let first_row = rows.first().filter(|_| rows.len() > MAX_LOOKUP_COUNT)?;
+    let segment_rows = get_segment_rows(get_segment_index(*first_row));
+    let row_count = bitmap.range_cardinality(segment_rows.clone()) as usize;
+    (row_count <= MAX_LIST_LENGTH.min(ROWS_PER_LOOKUP * rows.len())).then(|| {
+        let mut listed_rows = vec![0; row_count];
+        _ = bitmap.range(segment_rows).next_many(&mut listed_rows);
+        listed_rows
+    })
+}
+
 pub fn append_bitmap(bitmap: &RoaringBitmap, rows: &mut Vec<u32>) {
     let start = rows.len();
     rows.resize(start + bitmap.len() as usize, 0);
@@ -196,22 +224,35 @@ pub(crate) fn sort_rows(rows: &mut [u32]) {
     if rows.len() <= MAX_COMPARISON_SORT_LENGTH {
         rows.sort_unstable();
     } else if !rows.is_sorted() {
+        let mut counts = [[0; 1 << DIGIT_BITS]; 2];
+        for &row in &*rows {
+            counts[0][get_digit(row, 0)] += 1;
+            counts[1][get_digit(row, 1)] += 1;
+        }
         let mut buffer = vec![0; rows.len()];
-        sort_by_digit(rows, &mut buffer, 0);
-        sort_by_digit(&buffer, rows, DIGIT_BITS);
+        sort_by_digit(rows, &mut buffer, &mut counts, 0);
+        sort_by_digit(&buffer, rows, &mut counts, 1);
     }
 }
 
 #[inline(always)]
-fn sort_by_digit(rows: &[u32], output: &mut [u32], shift: u32) {
-    let get_digit = |row: u32| (row >> shift) as usize % (1 << DIGIT_BITS);
-    let (mut starts, mut row_count) = ([0_u32; 1 << DIGIT_BITS], 0);
-    rows.iter().for_each(|&row| starts[get_digit(row)] += 1);
-    for start in &mut starts {
+fn get_digit(row: u32, index: usize) -> usize {
+    (row >> (DIGIT_BITS * index as u32)) as usize % (1 << DIGIT_BITS)
+}
+
+#[inline(always)]
+fn sort_by_digit(
+    rows: &[u32],
+    output: &mut [u32],
+    counts: &mut [[u32; 1 << DIGIT_BITS]; 2],
+    index: usize,
+) {
+    let (starts, mut row_count) = (&mut counts[index], 0);
+    for start in &mut *starts {
         row_count += std::mem::replace(start, row_count);
     }
     for &row in rows {
-        let start = &mut starts[get_digit(row)];
+        let start = &mut starts[get_digit(row, index)];
         output[*start as usize] = row;
         *start += 1;
     }

@@ -1,10 +1,13 @@
 //! Maps the tags or words of one field in one segment to the documents that have them.
 
 use crate::column::Column;
-use crate::fingerprint::{NO_TERM, add_term, compute_fingerprint};
+use crate::fingerprint::{
+    NO_TERM, SEVERAL_TERMS, add_term, compute_fingerprint, find_colliding_hashes,
+};
 use crate::frequencies::{Lengths, Repeats, list_remaining_rows};
 use crate::posting_table::{Insertion, PostingTable, Removal};
 use crate::postings::Postings;
+use crate::prefetch::LookupStage;
 use crate::segment_rows::SEGMENT_ROW_COUNT;
 use crate::sort_bounds::ValueBounds;
 use crate::stemmer::Stemmer;
@@ -65,6 +68,30 @@ impl TermIndex {
 
     pub fn find_postings(&self, term: &Term) -> Option<&Postings> {
         self.table.find_postings(term)
+    }
+
+    /// Returns whether `row`, whose `fingerprint` allows `term`, has it. The fingerprint of a row with one term
+    /// proves that, unless another term of the segment shares it.
+    #[inline]
+    pub fn has_term(&self, term: &Term, row: u32, fingerprint: u16) -> bool {
+        let entries = &self.table.entries;
+        entries
+            .find_number(&term.bytes, term.hash)
+            .is_some_and(|number| {
+                fingerprint < SEVERAL_TERMS
+                    && entries.is_only_term(number, find_colliding_hashes(term.hash))
+                    || entries.get_entry(number).postings.contains_row(row)
+            })
+    }
+
+    /// Appends what `stage` of `find_postings` reads.
+    pub fn append_addresses(
+        &self,
+        term: &Term,
+        stage: LookupStage,
+        addresses: &mut Vec<*const u8>,
+    ) {
+        (self.table.entries).append_addresses(term.hash, stage, addresses);
     }
 
     /// Returns the rows that have `term` more than `level` times.

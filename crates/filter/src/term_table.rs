@@ -7,7 +7,9 @@
 //! That table uses linear probing, because `HashTable` cannot prefetch.
 
 use crate::postings::Postings;
+use crate::prefetch::{LookupStage, append_lines};
 use crate::term::{TermBytes, hash_term};
+use std::ops::RangeInclusive;
 use vecgraft_memory::{prefetch_bytes, prefetch_cache_line};
 
 const CHUNK_LENGTH: usize = 256;
@@ -96,6 +98,14 @@ impl TermTable {
         numbers.find(|&number| *self.get_entry(number).term == *term)
     }
 
+    /// Returns whether the low half of no other term's hash is among `hashes` than that of term `number`.
+    #[inline]
+    pub fn is_only_term(&self, number: u32, hashes: RangeInclusive<u32>) -> bool {
+        (self.get_first_index(*hashes.start())..=self.get_first_index(*hashes.end()))
+            .flat_map(|index| self.probe_buckets(index))
+            .all(|(_, bucket)| bucket.number == number || !hashes.contains(&bucket.tag))
+    }
+
     /// Lists the entries whose hash may have the given low half.
     pub fn list_entries(&self, hash: u32) -> impl Iterator<Item = &TermEntry> {
         (self.list_candidates(hash.into())).map(|(_, number)| self.get_entry(number))
@@ -115,6 +125,25 @@ impl TermTable {
             prefetch_bytes(std::ptr::from_ref(entry).cast(), size_of::<TermEntry>());
         }
         entries.for_each(|entry| entry.postings.prefetch_rows());
+    }
+
+    /// Appends what `stage` of a lookup of the term with `hash` reads.
+    pub fn append_addresses(&self, hash: u64, stage: LookupStage, addresses: &mut Vec<*const u8>) {
+        let find_entry = || Some(self.get_entry(self.list_candidates(hash).next()?.1));
+        match stage {
+            LookupStage::Index => append_lines(self, addresses),
+            LookupStage::Directory => {
+                let index = self.get_first_index(compute_tag(hash));
+                addresses.push(self.buckets.as_ptr().wrapping_add(index).cast());
+                addresses.push(self.chunks.as_ptr().cast());
+            }
+            LookupStage::Entry => _ = find_entry().inspect(|&entry| append_lines(entry, addresses)),
+            LookupStage::Rows => match find_entry().map(|entry| &entry.postings) {
+                Some(Postings::List(rows)) => append_lines(&rows[..], addresses),
+                Some(Postings::Bitmap(rows)) => append_lines(&**rows, addresses),
+                Some(Postings::Single(_)) | None => {}
+            },
+        }
     }
 
     /// Adds an absent term without postings, and returns its number.

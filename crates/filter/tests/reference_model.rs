@@ -472,3 +472,31 @@ fn select_every_match_and_few_other_rows_by_sketches_while_values_drift() {
         assert!(count_other_rows(&Filter::Not(range.into())) < 10);
     }
 }
+
+#[test]
+fn tell_apart_tags_that_share_a_fingerprint() {
+    let (definition, mut source) = (create_definition(), create_source());
+    let mut index = FilterIndex::new(Arc::new(definition.clone()), None);
+    // Among 2,000 tags, about 60 pairs share one of the 32,767 fingerprints.
+    let rows = Vec::from_iter(SEGMENT_ROW_COUNT..SEGMENT_ROW_COUNT + 2000);
+    for &row in &rows {
+        let document = Document {
+            key: row.to_string(),
+            values: [Some(format!("t{row}")), None, None],
+            has_vector: true,
+        };
+        update_row(&mut index, row, None, Some(&document));
+        source.documents.insert(row, document);
+    }
+    let reader = &mut Reader(&index, &source);
+    for &row in &rows {
+        let filter = Filter::Tag {
+            attribute: "tag".into(),
+            tags: vec![format!("t{row}").into()],
+        };
+        let compiled = CompiledFilter::compile_filter(&filter, &definition).unwrap();
+        let mut matches = rows.clone();
+        compiled.retain_matches(reader, &mut matches, |row| row);
+        assert_eq!(matches, [row]);
+    }
+}

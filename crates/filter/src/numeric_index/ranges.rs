@@ -2,12 +2,14 @@
 
 use super::{BUILT_BUCKET_LENGTH, LEAST_KEY, MAX_BUCKET_LENGTH, NumericIndex, OFFSET_BITS};
 use crate::key_ranges::KeyRanges;
+use crate::prefetch::{LookupStage, append_lines};
 use crate::segment_rows::SEGMENT_ROW_COUNT;
-use std::ops::RangeInclusive;
-use vecgraft_memory::prefetch_bytes;
+use std::ops::{Range, RangeInclusive};
+use vecgraft_memory::prefetch_to_second_level;
 
 /// A loop over buckets prefetches this many ahead, which covers the latency of memory.
-const PREFETCH_DISTANCE: usize = 3;
+const PREFETCH_DISTANCE: usize = 5;
+const LINE_ENTRY_COUNT: usize = 16;
 
 impl NumericIndex {
     /// Returns the exact number of documents in `range`.
@@ -42,10 +44,54 @@ impl NumericIndex {
             .map(|bound| (bound >> 64) as u64)
     }
 
+    /// Appends what `stage` of a lookup of `range` reads. Segments have similar distributions, so the first call
+    /// sets `fractions`, the relative indexes of the range's outer buckets, from which later ones guess theirs.
+    pub(crate) fn append_addresses(
+        &self,
+        range: &RangeInclusive<u64>,
+        stage: LookupStage,
+        fractions: &mut Option<[f32; 2]>,
+        addresses: &mut Vec<*const u8>,
+    ) {
+        match stage {
+            LookupStage::Index => append_lines(self, addresses),
+            LookupStage::Directory => {
+                let bucket_count = self.buckets.len();
+                let compute_fractions = || {
+                    let Range { start, end } = self.find_buckets(range);
+                    [start, end].map(|index| index as f32 / bucket_count as f32)
+                };
+                for fraction in *fractions.get_or_insert_with(compute_fractions) {
+                    // These are the probes of a binary search.
+                    let (guess, mut base, mut length) =
+                        ((fraction * bucket_count as f32) as usize, 0, bucket_count);
+                    while length > 1 {
+                        let middle = base + length / 2;
+                        addresses.push(self.lower_bounds.as_ptr().wrapping_add(middle).cast());
+                        base = if middle <= guess { middle } else { base };
+                        length -= length / 2;
+                    }
+                }
+            }
+            LookupStage::Entry => append_lines(self.find_first_buckets(range), addresses),
+            LookupStage::Rows => {
+                (self.find_first_buckets(range).iter())
+                    .for_each(|bucket| append_lines(&bucket[..], addresses));
+            }
+        }
+    }
+
+    fn find_first_buckets(&self, range: &RangeInclusive<u64>) -> &[Vec<u32>] {
+        let buckets = &self.buckets[self.find_buckets(range)];
+        &buckets[..buckets.len().min(PREFETCH_DISTANCE)]
+    }
+
     #[inline]
     fn prefetch_bucket(&self, bucket_index: usize) {
         let bucket = &self.buckets[bucket_index][..];
-        prefetch_bytes(bucket.as_ptr().cast(), size_of_val(bucket));
+        for line in bucket.chunks(LINE_ENTRY_COUNT) {
+            prefetch_to_second_level(line.as_ptr().cast());
+        }
     }
 
     /// Returns a test that accepts the entries of a bucket whose digit puts them in `range`, and the
