@@ -7,14 +7,14 @@ use crate::range::RangeMatches;
 use crate::source::ClauseSource;
 use crate::view::PartitionReader;
 use std::ops::Range;
-use vecgraft_filter::SketchFilter;
+use vecgraft_filter::{IndexReader, PREFETCH_SEGMENT_COUNT, SketchFilter};
 use vecgraft_graph::{CellMembers, MatchSource, NodeFilter};
 use vecgraft_model::SlotIndex;
 use vecgraft_state::Store;
 use vecgraft_state::pin::UndoReader;
 
 /// Matches are listed in batches of about this many, which bounds a scan's memory.
-const BATCH_NODE_COUNT: usize = 1 << 17;
+const BATCH_NODE_COUNT: usize = 1 << 19;
 
 pub(crate) struct Matches<'a> {
     pub store: &'a Store,
@@ -48,6 +48,15 @@ impl<'a> Matches<'a> {
         while nodes.len() < BATCH_NODE_COUNT
             && let Some(segment_index) = segment_indexes.next()
         {
+            if let Some(index) = reader
+                .get_index()
+                .filter(|_| segment_index % PREFETCH_SEGMENT_COUNT == 0)
+            {
+                (self.plan.filter).prefetch_segments(
+                    index,
+                    segment_index..segment_index + PREFETCH_SEGMENT_COUNT,
+                );
+            }
             let start = nodes.len();
             (self.plan.filter).append_matches(&mut reader, segment_index, SlotIndex, nodes);
             reader.finish_step()?;
@@ -114,6 +123,12 @@ impl<'a, 'b, 'c> MatchFilter<'a, 'b, 'c> {
 }
 
 impl NodeFilter for MatchFilter<'_, '_, '_> {
+    #[inline]
+    fn prefetch_node(&self, node: SlotIndex) {
+        let plan = self.matches.plan;
+        (plan.node_filter.iter()).for_each(|index| plan.filter.prefetch_row(index, node.0));
+    }
+
     /// After an interruption the nodes stay accepted, which ends a traversal soon.
     fn retain_nodes(&mut self, nodes: &mut Vec<SlotIndex>) {
         self.run_step(|filter| {

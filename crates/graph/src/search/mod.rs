@@ -61,6 +61,10 @@ const MAX_MARGIN: f32 = 4.0;
 /// refutes two thirds of the scans for 100 results that are far from the query.
 const SCAN_WIDTH_PER_RESULT: usize = 12;
 const MIN_SCAN_WIDTH: usize = 160;
+/// A scan of more nodes keeps more candidates, up to this factor: more lie within the errors of their codes,
+/// and a second pass costs more.
+const BASE_SCAN_NODE_COUNT: f32 = 16_384.0;
+const MAX_SCAN_WIDTH_FACTOR: f32 = 4.0;
 /// `scan_all_nodes` ends once this many full vectors in a row have not improved its results, as happens
 /// among equal vectors.
 const STABLE_VECTOR_COUNT: usize = 1 << 16;
@@ -185,6 +189,7 @@ impl Graph {
     /// Returns the nearest live nodes among the distinct `nodes`, with exact distances. It measures
     /// those whose error bounds reach the results, so recall is close to 1 but not
     /// guaranteed. Without codes, as in a flat graph, it is exact. `effort` is ignored.
+    /// With a pinned version, all of `nodes` must be live in it.
     pub fn scan<'s>(
         &self,
         query: SearchQuery<'_>,
@@ -192,7 +197,19 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> &'s [Neighbor] {
-        self.scan_nodes(query, nodes.iter().map(|node| node.0), vectors, scratch);
+        let (rows, nodes) = (
+            self.read_rows(query.pinned),
+            nodes.iter().map(|node| node.0),
+        );
+        match query.pinned {
+            Some(_) => self.scan_nodes(query, nodes, vectors, scratch),
+            None => self.scan_nodes(
+                query,
+                nodes.filter(|&node| rows.is_live(node)),
+                vectors,
+                scratch,
+            ),
+        }
         &scratch.ranking.neighbors
     }
 
@@ -282,7 +299,7 @@ impl Graph {
                 let step_nodes = (other_nodes.by_ref().take(step_length))
                     .filter(|node| result_nodes.binary_search(node).is_err());
                 let candidates = result_nodes.iter().copied().chain(step_nodes);
-                scan.scan_nodes(probe, rows, candidates, query.result_count);
+                scan.scan_nodes(probe, candidates, query.result_count);
                 let distance = scan.candidates.last().map(|last| last.get_distance());
                 if other_nodes.peek().is_none() || replace(&mut last_distance, distance) == distance
                 {
@@ -291,7 +308,7 @@ impl Graph {
                 result_nodes = scan.candidates.iter().map(|one| one.get_node()).collect();
             }
         } else {
-            scan.scan_nodes(probe, rows, nodes, query.result_count);
+            scan.scan_nodes(probe, nodes, query.result_count);
         }
         ranking.take_candidates(&scan.candidates, query.result_count, probe);
     }
@@ -311,9 +328,12 @@ impl Graph {
         };
         scratch.work.record_method(SearchMethod::CodeScan);
         let (scan, ranking) = (&mut scratch.scan, &mut scratch.ranking);
-        let width = query.get_scan_width();
+        let (_, node_count) = nodes.size_hint();
+        let width_factor = (node_count.unwrap_or(0) as f32 / BASE_SCAN_NODE_COUNT).sqrt();
+        let width = (query.get_scan_width() as f32 * width_factor.clamp(1.0, MAX_SCAN_WIDTH_FACTOR))
+            as usize;
         scratch.code.visit_lowered_probe(rows, codes, |probe| {
-            scan.scan_nodes(probe, rows, nodes, width);
+            scan.scan_nodes(probe, nodes, width);
         });
         let probe = &mut scratch.code.create_probe(rows, codes);
         let unlisted_bound = scan.estimate_candidates(probe);

@@ -2,7 +2,6 @@
 
 use super::beam::Candidate;
 use super::probe::{CodeProbe, Probe};
-use crate::search::RowReader;
 use vecgraft_distance::{
     DistancePredictions, MAX_SELECTION_LENGTH, find_values_below, run_vectorized,
 };
@@ -15,7 +14,7 @@ pub(super) const CHUNK_NODE_COUNT: usize = 1 << 14;
 
 #[derive(Default)]
 pub struct Scan {
-    /// The nearest live nodes of the last run, nearest first.
+    /// The nearest nodes of the last run, nearest first.
     pub candidates: Vec<Candidate>,
     nodes: Vec<u32>,
     distances: Vec<f32>,
@@ -23,32 +22,22 @@ pub struct Scan {
 }
 
 impl Scan {
-    /// Collects the nearest `width` live nodes of `nodes`.
+    /// Collects the nearest `width` of `nodes`. It reads no state, which would be a further cache miss.
     pub fn scan_nodes(
         &mut self,
         probe: &mut impl Probe,
-        rows: RowReader<'_>,
         mut nodes: impl Iterator<Item = u32>,
         width: usize,
     ) {
         let node_limit = probe.get_node_limit();
         self.candidates.clear();
         let mut bound = f32::NAN;
-        let (candidates, mut checked_count) = (&mut self.candidates, 0);
+        let candidates = &mut self.candidates;
         // Returns the new bound.
-        let mut discard_candidates = |candidates: &mut Vec<Candidate>| {
-            for candidate in &candidates[checked_count..] {
-                rows.prefetch_state(candidate.get_node());
-            }
-            let mut index = 0;
-            candidates.retain(|candidate| {
-                index += 1;
-                index <= checked_count || rows.is_live(candidate.get_node())
-            });
+        let discard_candidates = |candidates: &mut Vec<Candidate>| {
             let is_full = candidates.len() >= width;
             let last = is_full.then(|| *candidates.select_nth_unstable(width - 1).1);
             candidates.truncate(width);
-            checked_count = candidates.len();
             last.map_or(f32::NAN, Candidate::get_distance)
         };
         loop {

@@ -10,18 +10,23 @@ use crate::search::SearchQuery;
 use crate::search::budget::compute_power;
 
 /// A distance in a traversal, and the fraction that each check of a filter adds to it.
-const TRAVERSAL_DISTANCE_COST: f64 = 2.0;
+const TRAVERSAL_DISTANCE_COST: f64 = 3.5;
 const CHECK_COST_FRACTION: f64 = 0.05;
 /// Distances that an unfiltered traversal computes per unit of beam width, with and without a distance margin.
 const DISTANCES_PER_WIDTH: [f64; 2] = [100.0, 50.0];
 /// An entry of the filter index that is read to list the matches.
-const LISTED_ENTRY_COST: f64 = 0.06;
-/// A cell search reads a page of the sketches of each checked field, and one of their nodes.
-const SKETCH_PAGE_COST: f64 = 1.0;
+const LISTED_ENTRY_COST: f64 = 0.08;
+/// A cell search lists each page of a cell, and tests it against the sketches of each checked field.
+const PAGE_COST: f64 = 1.0;
+const SKETCH_PAGE_COST: f64 = 0.7;
+/// A selected node costs it the first figure in a full page. Short codes need this many nodes in a page, and
+/// without them it costs the second.
+const SELECTED_NODE_COSTS: [f64; 2] = [0.25, 2.0];
+const MIN_SHORT_CODE_COUNT: f64 = 4.0;
 
-/// At the reference effort, a cell search typically costs this many times √matches, apart from its
-/// pages and centroids. Its first test of convergence follows the second multiple.
-const TYPICAL_COST_PER_ROOT: f64 = 160.0;
+/// At the reference effort, a cell search typically reads this many times √matches. Its first test of
+/// convergence follows the second multiple.
+const TYPICAL_MATCHES_PER_ROOT: f64 = 160.0;
 const FIRST_MATCHES_PER_ROOT: f64 = 24.0;
 const REFERENCE_EFFORT: f64 = 64.0;
 const REFERENCE_RESULT_COUNT: f32 = 10.0;
@@ -53,6 +58,8 @@ pub struct FilterSize {
 pub(super) struct FilteredPlan {
     pub traversal_limits: Option<TraversalLimits>,
     pub uses_cells: bool,
+    /// Whether the scan is cheaper in the order of the cells than from a list of the matches.
+    pub scans_cells: bool,
 }
 
 impl FilterSize {
@@ -107,14 +114,17 @@ impl Graph {
         let view = self.read_view(query.pinned);
         let cell_count = view.cells.centroids.get_cell_count();
         let scan_cost = size.match_count + size.estimate_listing_cost();
-        let typical_cost = TYPICAL_COST_PER_ROOT * query.compute_cell_work(size);
         let live_count = f64::from(view.header.counts.live_count);
-        let page_count = (size.check_count + 1) as f64 * live_count / PAGE_ENTRY_COUNT as f64;
-        let selection_cost = SKETCH_PAGE_COST * page_count + size.selected_count - size.match_count;
-        let cell_cost = cell_count as f64
-            + typical_cost
-            + selection_cost * (typical_cost / size.match_count).min(1.0);
-        let uses_cells = view.codes.is_some() && cell_count > 0 && cell_cost < scan_cost;
+        let page_count = live_count / PAGE_ENTRY_COUNT as f64;
+        let node_cost = (MIN_SHORT_CODE_COUNT * page_count / size.selected_count)
+            .clamp(SELECTED_NODE_COSTS[0], SELECTED_NODE_COSTS[1]);
+        let page_cost = PAGE_COST + SKETCH_PAGE_COST * size.check_count as f64;
+        let all_cells_cost = page_cost * page_count + node_cost * size.selected_count;
+        let read_fraction =
+            TYPICAL_MATCHES_PER_ROOT * query.compute_cell_work(size) / size.match_count;
+        let cell_cost = cell_count as f64 + all_cells_cost * read_fraction.min(1.0);
+        let has_cells = view.codes.is_some() && cell_count > 0;
+        let uses_cells = has_cells && cell_cost < scan_cost;
         let cost = if uses_cells { cell_cost } else { scan_cost };
         let result_count = query.result_count as f64;
         let match_rank = result_count + MAX_RANK_DEVIATIONS * result_count.sqrt();
@@ -128,6 +138,7 @@ impl Graph {
         FilteredPlan {
             traversal_limits: budget.map(create_limits),
             uses_cells,
+            scans_cells: has_cells && cell_count as f64 + all_cells_cost < scan_cost,
         }
     }
 }

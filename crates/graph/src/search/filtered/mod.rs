@@ -39,8 +39,8 @@ pub trait MatchSource: NodeFilter {
 }
 
 impl Graph {
-    /// Like `search`, among the matches of `source`. Returns `None` if `scan` is cheaper, if the codes
-    /// cannot rank the matches, or if the hits cannot be trusted.
+    /// Like `search`, among the matches of `source`. Returns `None` if `scan` is cheaper, or if the codes
+    /// cannot rank the matches.
     pub fn search_matches<'s>(
         &self,
         query: SearchQuery<'_>,
@@ -49,21 +49,25 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> Option<&'s [Neighbor]> {
+        let mut can_rank_cells = true;
         let try_methods = |query: SearchQuery<'_>, scratch: &mut SearchScratch| {
             let plan = self.plan_filtered_search(query, size);
             (plan.traversal_limits).is_some_and(|limits| {
                 (self.search_filtered(query, source, limits, vectors, scratch)).is_some()
-            }) || plan.uses_cells
-                && (self.search_cells(query, source, size, vectors, scratch)).is_some()
+            }) || plan.uses_cells && {
+                can_rank_cells =
+                    (self.search_cells(query, source, size, vectors, scratch)).is_some();
+                can_rank_cells
+            }
         };
-        (self.search_until_trusted(
-            query,
-            size.match_count as usize,
-            vectors,
-            scratch,
-            try_methods,
-        ))
-        .then_some(&scratch.ranking.neighbors)
+        let match_count = size.match_count as usize;
+        if self.search_until_trusted(query, match_count, vectors, scratch, try_methods) {
+            return Some(&scratch.ranking.neighbors);
+        }
+        match can_rank_cells && self.plan_filtered_search(query, size).scans_cells {
+            true => self.scan_cells(query, Some((source, size)), vectors, scratch),
+            false => None,
+        }
     }
 
     /// Like `search`, among the nodes that `filter` accepts. Returns `None` if the traversal exceeds `limits`.
@@ -89,7 +93,7 @@ impl Graph {
             RefCell::new(filter),
         );
         let task = &SearchTask {
-            filter: Some(&|nodes| filter.borrow_mut().retain_nodes(nodes)),
+            filter: Some(&filter),
             limits: limits.into(),
             ..self.create_task(&view, bands.as_deref(), query)
         };
