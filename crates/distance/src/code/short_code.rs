@@ -2,10 +2,12 @@
 //!
 //! ```text
 //! bytes  1 for 8 components  the signs of the head, and then those of the tail
-//!        1                   the total squared norm, less the centroid's
+//!        1                   the centroid's total squared norm, less its own
 //!        1                   the residual, less the centroid's
 //!        1 for each part     the magnitude that a sign stands for
 //! ```
+//!
+//! So the zeros of an unused entry are as far from a query as possible.
 //!
 //! Invariant: it is a pure function of the code, the centroid and its radius, on every instruction set.
 
@@ -190,13 +192,13 @@ impl ShortEncoder {
                 MAGNITUDE_PER_DEVIATION * compute_dot(values, values).sqrt() / self.units.magnitude;
         }
         let centroid = self.centroid_factors;
-        let squared_norm = factors.get_total_squared_norm() - centroid.get_total_squared_norm();
+        let squared_norm = centroid.get_total_squared_norm() - factors.get_total_squared_norm();
         let squared_norm = squared_norm / self.units.squared_norm + DIFFERENCE_ORIGIN;
         let residual =
             (factors.residual - centroid.residual) / self.units.residual + DIFFERENCE_ORIGIN;
-        // At the other end of its range a scalar is cut, which lowers the estimate. NaN is out of range.
+        // Below its range a scalar is cut, which lowers the estimate. NaN is out of range.
         let max_value = f32::from(OVERFLOW_MAGNITUDE - 1);
-        let is_in_range = squared_norm >= 0.0
+        let is_in_range = squared_norm <= max_value
             && residual <= max_value
             && magnitudes[HEAD] <= max_value
             && magnitudes[TAIL] <= max_value;

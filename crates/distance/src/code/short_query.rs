@@ -41,6 +41,15 @@ pub struct ShortTest {
     sum_weights: [f32; 2],
 }
 
+impl ShortTest {
+    pub const ACCEPT_ALL: Self = Self {
+        slack: 0.0,
+        norm_weight: 0.0,
+        residual_weight: 0.0,
+        sum_weights: [0.0; 2],
+    };
+}
+
 impl ShortQuery {
     /// A test then rejects a code whose short code is beyond the threshold by `margin` standard deviations
     /// of its error. The measure of `query` must be that of a metric.
@@ -99,7 +108,7 @@ impl ShortQuery {
             (noise_margin * self.noise_per_step[part] - self.dither_per_step[part])
                 * factors.steps[part]
         });
-        let norm_weight = self.norm_weight * units.squared_norm;
+        let norm_weight = -self.norm_weight * units.squared_norm;
         let residual_weight = self.residual_weight * units.residual;
         ShortTest {
             slack: (slack + (head_slack + tail_slack))

@@ -9,7 +9,7 @@ use crate::header::hash_value;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use vecgraft_distance::{CodeLine, CodeQuery};
-use vecgraft_memory::prefetch_bytes;
+use vecgraft_memory::{prefetch_bytes, prefetch_cache_line};
 
 const CHUNK_CELL_COUNT: usize = 64;
 /// The radius of a cell without a centroid.
@@ -86,6 +86,15 @@ impl Centroids {
     pub fn find_centroid(&self, cell: CellId) -> Option<(&[CodeLine], f32)> {
         let radius = self.get_radius(cell.into())?;
         Some((self.get_code(cell.into()), radius))
+    }
+
+    #[inline(always)]
+    pub fn prefetch_centroid(&self, cell: CellId) {
+        let (cell, index) = (usize::from(cell), usize::from(cell) % CHUNK_CELL_COUNT);
+        if let Some(chunk) = self.chunks.get(cell / CHUNK_CELL_COUNT) {
+            prefetch_cache_line(std::ptr::from_ref(&chunk.radii[index]).cast());
+            prefetch_cache_line(self.get_code(cell).as_ptr().cast());
+        }
     }
 
     /// Returns about the median radius, or 0 if there is no centroid.

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Mutex, MutexGuard, RwLock};
-use vecgraft_memory::{AtomicTable, prefetch_cache_line, prefetch_to_second_level};
+use vecgraft_memory::{AtomicTable, prefetch_bytes, prefetch_cache_line, prefetch_to_second_level};
 
 /// One for each bit of a `u64`.
 pub const PAGE_ENTRY_COUNT: usize = u64::BITS as usize;
@@ -32,8 +32,8 @@ pub(crate) fn is_sampled(node: u32, sample_index: usize) -> bool {
     node.wrapping_mul(0x9e37_79b1) <= u32::MAX / SAMPLE_DIVISORS[sample_index]
 }
 
-/// Fills one cache line.
-type PageList = SmallVec<[u32; 12]>;
+/// Fills two cache lines, which hold a cell of the maximum size up to 50M nodes.
+type PageList = SmallVec<[u32; 28]>;
 
 pub struct CellMembers {
     /// By page: for each entry, its node plus 1, or 0.
@@ -180,17 +180,15 @@ impl CellMembers {
         }
     }
 
-    /// Replaces `sampled_masks` by the bits of `masks`, one for each of `pages`, that are in a sample.
-    pub(crate) fn select_samples(
-        &self,
+    /// Returns a function from a listed page to its entries that are in the sample with `sample_index`.
+    #[inline(always)]
+    pub(crate) fn create_sample_getter<'a>(
+        &'a self,
         sample_index: usize,
-        (pages, masks): (&[u32], &[u64]),
-        sampled_masks: &mut Vec<u64>,
-    ) {
+    ) -> impl Fn(u32) -> &'a AtomicU64 {
         let get_row = self.sample_masks[sample_index].create_row_getter();
-        let select_sample = |(&page, mask)| mask & get_row(page as usize)[0].load(Relaxed);
-        sampled_masks.clear();
-        sampled_masks.extend(pages.iter().zip(masks).map(select_sample));
+        #[inline(always)]
+        move |page| &get_row(page as usize)[0]
     }
 
     /// Replaces `pages` by those of `cells`, and calls `visit` with each cell and its number of pages.
@@ -203,8 +201,11 @@ impl CellMembers {
         let page_lists = self.page_lists.read().expect(LOCK_EXPECTATION);
         let lists =
             (cells.iter()).filter_map(|&cell| Some((cell, page_lists.get(usize::from(cell))?)));
-        (lists.clone()).for_each(|(_, list)| prefetch_cache_line(std::ptr::from_ref(list).cast()));
-        (lists.clone()).for_each(|(_, list)| prefetch_cache_line(list.as_ptr().cast()));
+        for (_, list) in lists.clone() {
+            prefetch_bytes(std::ptr::from_ref(list).cast(), size_of::<PageList>());
+        }
+        (lists.clone().filter(|(_, list)| list.spilled()))
+            .for_each(|(_, list)| prefetch_cache_line(list.as_ptr().cast()));
         pages.clear();
         for (cell, list) in lists {
             pages.extend_from_slice(list);
@@ -221,44 +222,47 @@ impl CellMembers {
         node_limit: u32,
         nodes: &mut Vec<u32>,
     ) {
-        /// The entries in one cache line.
-        const LINE_ENTRY_COUNT: usize = 16;
+        /// Entries that are requested together, one block before they are read.
+        const BLOCK_ENTRY_COUNT: usize = 96;
         let (get_words, start) = (self.words.create_row_getter(), nodes.len());
-        // Few entries of a page may be selected, so the lines are listed without a branch.
-        let (mut lines, mut line_count) = (vec![(0, 0); 4 * pages.len() + 1], 0);
-        let mut selected_count = 0;
-        for (&page, &mask) in pages.iter().zip(masks) {
-            for offset in (0..PAGE_ENTRY_COUNT).step_by(LINE_ENTRY_COUNT) {
-                let line_mask = mask & u64::from(u16::MAX) << offset;
-                lines[line_count] = (page, line_mask);
-                line_count += usize::from(line_mask != 0);
-            }
-            selected_count += mask.count_ones() as usize;
-        }
-        nodes.resize(start + selected_count, 0);
-        let (nodes_slice, mut node_count) = (&mut nodes[..], start);
-        let prefetch_lines = |lines: &[(u32, u64)]| {
-            for &(page, mask) in lines {
-                let word =
-                    &get_words(page as usize)[mask.trailing_zeros() as usize % PAGE_ENTRY_COUNT];
-                prefetch_to_second_level(word.as_ptr().cast());
-            }
-        };
-        let mut later_blocks = lines[..line_count].chunks(PAGE_ENTRY_COUNT);
-        prefetch_lines(later_blocks.next().unwrap_or_default());
-        for block in lines[..line_count].chunks(PAGE_ENTRY_COUNT) {
-            prefetch_lines(later_blocks.next().unwrap_or_default());
-            for &(page, mut mask) in block {
-                let words = get_words(page as usize);
-                while mask != 0 {
-                    let word = words[mask.trailing_zeros() as usize].load(Relaxed);
-                    nodes_slice[node_count] = word.wrapping_sub(1);
-                    node_count += usize::from(word.wrapping_sub(1) < node_limit);
-                    mask &= mask - 1;
+        let selected_count = masks
+            .iter()
+            .map(|mask| mask.count_ones() as usize)
+            .sum::<usize>();
+        // Most pages have few selected entries, so the first are listed without a branch.
+        const UNROLLED_COUNT: usize = 3;
+        nodes.resize(start + selected_count + UNROLLED_COUNT, 0);
+        let (entries, mut entry_count) = (&mut nodes[start..], 0);
+        for (&page, mut mask) in pages.iter().zip(masks.iter().copied()) {
+            let mut index = entry_count;
+            entry_count += mask.count_ones() as usize;
+            loop {
+                for entry in &mut entries[index..][..UNROLLED_COUNT] {
+                    *entry = (page * PAGE_ENTRY_COUNT as u32).wrapping_add(mask.trailing_zeros());
+                    mask &= mask.wrapping_sub(1);
+                }
+                index += UNROLLED_COUNT;
+                if mask == 0 {
+                    break;
                 }
             }
         }
-        nodes.truncate(node_count);
+        let get_word = |entry: u32| {
+            &get_words(entry as usize / PAGE_ENTRY_COUNT)[entry as usize % PAGE_ENTRY_COUNT]
+        };
+        let (mut requested_count, mut node_count) = (0, 0);
+        for block_start in (0..entry_count).step_by(BLOCK_ENTRY_COUNT) {
+            let end = entry_count.min(block_start + 2 * BLOCK_ENTRY_COUNT);
+            for &entry in &entries[std::mem::replace(&mut requested_count, end)..end] {
+                prefetch_to_second_level(get_word(entry).as_ptr().cast());
+            }
+            for index in block_start..entry_count.min(block_start + BLOCK_ENTRY_COUNT) {
+                let node = get_word(entries[index]).load(Relaxed).wrapping_sub(1);
+                entries[node_count] = node;
+                node_count += usize::from(node < node_limit);
+            }
+        }
+        nodes.truncate(start + node_count);
     }
 
     /// Returns the members below `node_limit` in the last `max_page_count` pages of `cell`.

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, fence};
 use vecgraft_distance::{CodeShape, ShortEncoder, ShortPage};
-use vecgraft_memory::AtomicTable;
+use vecgraft_memory::{AtomicTable, prefetch_to_second_level};
 
 /// What one task encodes at least: about 50 µs.
 const TASK_CELL_COUNT: usize = 4;
@@ -62,10 +62,23 @@ impl ShortCodes {
 
     #[inline(always)]
     pub fn prefetch_page(&self, page: u32) {
-        self.pages.prefetch_rows(&[page]);
+        for line in self
+            .pages
+            .get_row(page as usize)
+            .as_chunks::<PAGE_ENTRY_COUNT>()
+            .0
+        {
+            prefetch_to_second_level(line.as_ptr().cast());
+        }
     }
 
-    /// Returns whether the pages of `cell` are still around its centroid in `view`, which has one.
+    /// `cell` must be below the cell count of a view with these codes.
+    #[inline(always)]
+    pub fn prefetch_cell(&self, cell: CellId) {
+        self.refresh_counts.prefetch_row(cell.into());
+    }
+
+    /// Returns whether the pages of `cell` are still around its centroid in `view`, if it has one.
     #[inline(always)]
     pub fn is_current(&self, cell: CellId, view: &View) -> bool {
         fence(Acquire);

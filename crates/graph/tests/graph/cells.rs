@@ -333,3 +333,36 @@ fn measure_fewer_codes_than_a_scan_among_separate_clusters() {
         "code_counts are {code_counts:?}"
     );
 }
+
+/// An estimate takes the parts outside the basis to be parallel, so it says little about such a query.
+#[test]
+fn refute_a_scan_of_all_cells_whose_codes_cannot_rank_the_query() {
+    const WIDE_DIMENSION: usize = 256;
+    let mut clusters = Clusters::new(6, 0.0);
+    let mut vectors = clusters.generate_vectors(NODE_COUNT);
+    let mut widen_vector = |vector: &mut Vector, scale| {
+        vector.extend((clusters.generator).generate_noise(WIDE_DIMENSION - DIMENSION, scale));
+    };
+    vectors
+        .iter_mut()
+        .for_each(|vector| widen_vector(vector, 0.1));
+    let mut queries = vectors[..20].to_vec();
+    for vector in &mut queries {
+        vector.truncate(DIMENSION);
+        vector.iter_mut().for_each(|value| *value *= 0.02);
+        widen_vector(vector, 1.0);
+    }
+    let table = Table::new(create_options(WIDE_DIMENSION as u32, Metric::InnerProduct));
+    table.insert_vectors(&vectors, 2000);
+    table.finish_pending_work();
+    let (live_nodes, scratch) = (&table.list_live_nodes(), &mut SearchScratch::default());
+    let mut refuted_count = 0;
+    for vector in &queries {
+        let query = create_query(vector, 100, 64);
+        match table.graph.scan_cells(query, None, &table.vectors, scratch) {
+            Some(found) => assert_eq!(found, &table.rank_exactly(vector, live_nodes)[..100]),
+            None => refuted_count += 1,
+        }
+    }
+    assert!(refuted_count > 0);
+}

@@ -3,6 +3,7 @@
 use crate::cells::CellId;
 use crate::cells::centroids::Centroids;
 use vecgraft_distance::{CodeQuery, Measure, run_vectorized};
+use vecgraft_memory::prefetch_cache_line;
 
 /// A cell ranks like a member that lies this fraction of the radius toward the query, and otherwise
 /// orthogonal to it.
@@ -15,6 +16,8 @@ const KEY_COUNT: usize = 1 << (u32::BITS - 1 - KEY_SHIFT);
 pub(super) struct CellOrder {
     /// Nearest first. Those without a centroid precede all others.
     pub cells: Vec<CellId>,
+    /// The cells without a centroid, most of which are empty.
+    pub unscored_count: usize,
     /// The inverse of `cells`.
     ranks: Vec<u16>,
     scores: Vec<f32>,
@@ -35,6 +38,11 @@ impl CellOrder {
     #[inline]
     pub fn get_distance(&self, cell: CellId) -> f32 {
         self.distances[usize::from(cell)]
+    }
+
+    #[inline(always)]
+    pub fn prefetch_distance(&self, cell: CellId) {
+        prefetch_cache_line(self.distances.as_ptr().wrapping_add(cell.into()).cast());
     }
 
     pub fn rank_cells(&mut self, centroids: &Centroids, query: &CodeQuery) {
@@ -92,6 +100,8 @@ impl CellOrder {
                 };
             }
         }
+        let is_unscored = |score: &&f32| **score == f32::NEG_INFINITY;
+        self.unscored_count = self.scores.iter().filter(is_unscored).count();
         let least_score = minima.into_iter().fold(f32::INFINITY, f32::min);
         self.ranks.resize(self.scores.len(), 0);
         for (key, &score) in self.ranks.iter_mut().zip(&self.scores) {

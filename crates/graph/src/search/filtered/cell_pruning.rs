@@ -4,12 +4,16 @@
 //! anticipates it, so it may skip any page, and pages may differ between nodes.
 
 use super::cell_order::CellOrder;
+use super::cell_scan::CellTask;
 use crate::cells::CellId;
 use crate::cells::members::PAGE_ENTRY_COUNT;
 use crate::graph::View;
 use crate::search::beam::Candidate;
 use crate::search::probe::CodeProbe;
+use std::hint::select_unpredictable;
+use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_distance::{CodeQuery, DistancePredictions, ShortEncoder, ShortQuery, ShortTest};
+use vecgraft_memory::prefetch_to_second_level;
 
 /// A member is rejected if its short code is beyond the threshold by this many standard deviations of
 /// its error: in a search for the nearest nodes, and in a range.
@@ -19,6 +23,8 @@ const RANGE_MARGIN: f32 = 2.8;
 /// estimate, and a range's radius by this many of the quantization noise.
 const THRESHOLD_MARGIN: f32 = 2.0;
 const RANGE_NOISE_MARGIN: f32 = 3.0;
+/// The last results, of which the least certain sets the threshold.
+const JUDGED_COUNT: usize = 16;
 /// Reading a page costs as much as reading this many cache lines at random for each of its own.
 const PAGE_LINE_COST: f32 = 0.3;
 /// Pages are requested this many bytes before they are read.
@@ -33,8 +39,9 @@ pub(super) struct CellPruning {
     threshold: f32,
     noise_margin: f32,
     encoder: ShortEncoder,
-    /// The cells of one call of `prune_pages`, and for each tested page its index there and in them.
-    tests: Vec<(CellId, ShortTest)>,
+    /// The tested cells of one call of `prune_pages`, and for each tested page its index there and in them.
+    cells: Vec<CellId>,
+    tests: Vec<ShortTest>,
     tested_pages: Vec<(u32, u32)>,
     masks: Vec<u64>,
     nodes: Vec<u32>,
@@ -54,23 +61,40 @@ impl CellPruning {
         self.query.set_query(query, margin);
     }
 
-    /// Lowers the threshold to that of the results if those were `results`.
-    pub fn update_threshold(&mut self, probe: &CodeProbe<'_>, results: &[Candidate]) {
-        let nodes = results.iter().map(|result| result.get_node());
-        if self.nodes.iter().copied().eq(nodes.clone()) && self.threshold.is_finite() {
-            return;
-        }
+    pub fn get_threshold(&self) -> f32 {
+        self.threshold
+    }
+
+    /// Lowers the threshold to what the first `result_count` of the sorted `candidates` need. If it
+    /// `is_proof`, it is to exceed their exact distances, which lie beyond estimates with a residual.
+    pub fn update_threshold(
+        &mut self,
+        probe: &CodeProbe<'_>,
+        (candidates, result_count): (&[Candidate], usize),
+        is_proof: bool,
+    ) {
+        let judged = &candidates[result_count.saturating_sub(JUDGED_COUNT)..result_count];
         self.nodes.clear();
-        self.nodes.extend(nodes);
+        (self.nodes).extend((judged.iter().chain(candidates.last())).map(|one| one.get_node()));
         let mut probe = *probe;
         probe.query = &self.code_query;
         (probe.rows).estimate_distances(probe.codes, probe.query, &self.nodes, &mut self.distances);
-        let estimates = self.distances.iter().copied();
-        probe.predict_distances(&self.nodes, estimates.clone(), &mut self.predictions);
-        let margin = THRESHOLD_MARGIN;
-        let bounds = (estimates.zip(&self.predictions.deviations))
-            .map(|(estimate, deviation)| estimate + margin * deviation);
-        self.threshold = (self.threshold).min(bounds.reduce(f32::max).unwrap_or(f32::INFINITY));
+        probe.predict_distances(
+            &self.nodes,
+            self.distances.iter().copied(),
+            &mut self.predictions,
+        );
+        let DistancePredictions {
+            means, deviations, ..
+        } = &self.predictions;
+        let centers = if is_proof { means } else { &self.distances };
+        let bounds = (centers.iter().zip(&deviations[..judged.len()]))
+            .map(|(center, deviation)| center + THRESHOLD_MARGIN * deviation);
+        // No node beyond the last candidate becomes one.
+        let last_bound = self.distances[judged.len()]
+            + THRESHOLD_MARGIN * self.predictions.noise_deviations[judged.len()];
+        let bound = bounds.reduce(f32::max).unwrap_or(f32::INFINITY);
+        self.threshold = self.threshold.min(bound).min(last_bound);
     }
 
     /// Returns `None` if no member of `cell` is rejected.
@@ -81,59 +105,79 @@ impl CellPruning {
         (slack.is_finite()).then(|| self.query.create_test(centroid, slack, self.noise_margin))
     }
 
-    /// Clears bits of `masks`, one for each of `pages`, which were listed for `cells`. Returns the number
-    /// of tested members.
+    /// Clears bits of `masks`, one for each of `pages`, which were listed for `cells`. It keeps those in the
+    /// sample with `sample_index`. Returns the number of tested members.
+    #[inline(always)]
     pub fn prune_pages(
         &mut self,
-        (view, probe): (&View, &CodeProbe<'_>),
-        order: &CellOrder,
+        task: &CellTask,
+        (order, sample_index): (&CellOrder, Option<usize>),
         (pages, cells): (&[u32], &[CellId]),
         masks: &mut [u64],
     ) -> usize {
-        let (short_codes, code_bytes) = (&probe.codes.short_codes, probe.codes.get_code_bytes());
-        let page_limit = short_codes.get_page_limit();
+        let (view, codes) = (task.view, task.probe.codes);
+        let (short_codes, code_bytes) = (&codes.short_codes, codes.get_code_bytes());
+        let page_limit = short_codes.get_page_limit() * usize::from(self.threshold.is_finite());
         let page_bytes = PAGE_ENTRY_COUNT * short_codes.get_code_bytes();
         let min_count = (PAGE_LINE_COST * page_bytes as f32 / code_bytes as f32) as u32;
-        self.tests.clear();
-        self.tested_pages.clear();
-        let mut selected_count = 0;
-        for (index, (&cell, mask)) in cells.iter().zip(&*masks).enumerate() {
-            if mask.count_ones() < min_count || pages[index] as usize >= page_limit {
-                continue;
-            }
-            if self.tests.last().is_none_or(|last| last.0 != cell) {
-                let Some(test) = self.create_test(view, order, cell) else {
-                    continue;
-                };
-                self.tests.push((cell, test));
-            }
-            (self.tested_pages).push((index as u32, self.tests.len() as u32 - 1));
-            selected_count += mask.count_ones() as usize;
+        // Whether a page is tested is unpredictable, so the pages and their cells are listed without a branch.
+        self.tested_pages.resize(pages.len(), (0, 0));
+        self.cells.resize(pages.len(), 0);
+        let (mut page_count, mut cell_count, mut selected_count) = (0, 0, 0);
+        let mut last_cell = u32::MAX;
+        for (index, ((&page, &cell), mask)) in pages.iter().zip(cells).zip(&*masks).enumerate() {
+            let is_tested = (mask.count_ones() >= min_count) & ((page as usize) < page_limit);
+            self.cells[cell_count] = cell;
+            cell_count += usize::from(is_tested & (u32::from(cell) != last_cell));
+            last_cell = select_unpredictable(is_tested, cell.into(), last_cell);
+            self.tested_pages[page_count] = (index as u32, (cell_count as u32).wrapping_sub(1));
+            page_count += usize::from(is_tested);
+            selected_count += usize::from(is_tested) * mask.count_ones() as usize;
         }
-        let (tests, tested_pages) = (&self.tests[..], &self.tested_pages[..]);
-        let prefetch_page =
-            |&(index, _): &(u32, u32)| short_codes.prefetch_page(pages[index as usize]);
+        self.cells.truncate(cell_count);
+        for &cell in &self.cells {
+            view.cells.centroids.prefetch_centroid(cell);
+            order.prefetch_distance(cell);
+            short_codes.prefetch_cell(cell);
+        }
+        self.tests.clear();
+        for &cell in &self.cells {
+            let test = self.create_test(view, order, cell);
+            self.tests.push(test.unwrap_or(ShortTest::ACCEPT_ALL));
+        }
+        let (tests, tested_pages) = (&self.tests[..], &self.tested_pages[..page_count]);
+        let get_sample = sample_index.map(|index| task.members.create_sample_getter(index));
+        let prefetch_page = |&(index, _): &(u32, u32)| {
+            short_codes.prefetch_page(pages[index as usize]);
+            if let Some(get_sample) = &get_sample {
+                prefetch_to_second_level(get_sample(pages[index as usize]).as_ptr().cast());
+            }
+        };
         let distance = PREFETCH_BYTES.div_ceil(page_bytes);
         tested_pages.iter().take(distance).for_each(prefetch_page);
-        self.masks.resize(tested_pages.len(), 0);
+        self.masks.resize(page_count, 0);
         self.query.test_pages(
             #[inline(always)]
             |index| {
-                tested_pages
-                    .get(index + distance)
-                    .inspect(|page| prefetch_page(page));
+                if let Some(later_page) = tested_pages.get(index + distance) {
+                    prefetch_page(later_page);
+                }
                 let (page_index, test_index) = tested_pages[index];
                 let page = short_codes.get_page(pages[page_index as usize]);
-                (page, &tests[test_index as usize].1)
+                (page, &tests[test_index as usize])
             },
             &mut self.masks,
         );
         for (&(index, _), &accepted) in tested_pages.iter().zip(&self.masks) {
-            if short_codes.is_current(cells[index as usize], view) {
-                masks[index as usize] &= accepted;
+            let index = index as usize;
+            if short_codes.is_current(cells[index], view) {
+                let sample = get_sample
+                    .as_ref()
+                    .map(|get_sample| get_sample(pages[index]));
+                masks[index] &= accepted | sample.map_or(0, |mask| mask.load(Relaxed));
             }
         }
-        probe.count_reads(tested_pages.len() * page_bytes / code_bytes);
+        (task.probe).count_reads(page_count * page_bytes / code_bytes);
         selected_count
     }
 
@@ -145,6 +189,10 @@ impl CellPruning {
         candidates: &mut Vec<(CellId, Candidate)>,
     ) {
         candidates.sort_unstable_by_key(|&(cell, _)| cell);
+        for &(cell, _) in &*candidates {
+            view.cells.centroids.prefetch_centroid(cell);
+            order.prefetch_distance(cell);
+        }
         let mut last_cell = None;
         candidates.retain(|&(cell, candidate)| {
             let centroid = view.cells.centroids.find_centroid(cell);

@@ -85,7 +85,8 @@ pub(crate) struct CellScan {
     /// An estimate of the matches in the cells that have been read.
     pub(super) match_count: usize,
     pruning: CellPruning,
-    sample_index: usize,
+    /// `None` if the matches are not counted. `match_count` is then that of all cells.
+    sample_index: Option<usize>,
     read_cell_count: usize,
     step_cell_count: usize,
     /// The selected nodes so far, and their cost in codes.
@@ -101,7 +102,6 @@ pub(crate) struct CellScan {
     /// For each of `pages`, the cell that listed it.
     page_cells: Vec<CellId>,
     masks: Vec<u64>,
-    sampled_masks: Vec<u64>,
     verified_candidates: Vec<(CellId, Candidate)>,
     nodes: Vec<u32>,
     verified_nodes: Vec<SlotIndex>,
@@ -110,18 +110,26 @@ pub(crate) struct CellScan {
 
 impl CellScan {
     /// Call it after `order.rank_cells` for `query`, whose filter has about `match_count` matches.
-    pub(super) fn start_scan(&mut self, query: &CodeQuery, goal: CellGoal, match_count: f64) {
+    pub(super) fn start_scan(
+        &mut self,
+        query: &CodeQuery,
+        goal: CellGoal,
+        match_count: f64,
+        counts_matches: bool,
+    ) {
         let radius = match goal {
             CellGoal::Range(radius) => Some(radius),
             CellGoal::Nearest(_) => None,
         };
         self.pruning.start_scan(query, radius);
-        self.sample_index = usize::from(match_count >= MIN_SPARSE_MATCH_COUNT);
+        self.sample_index =
+            counts_matches.then_some(usize::from(match_count >= MIN_SPARSE_MATCH_COUNT));
         (self.selected_count, self.selected_cost) = (0, 0);
         self.nearest.clear();
         self.changes = KnownChanges::default();
         self.buckets.clear();
-        (self.match_count, self.read_cell_count) = (0, 0);
+        self.match_count = usize::from(!counts_matches) * match_count as usize;
+        self.read_cell_count = 0;
         self.step_cell_count = MIN_STEP_CELL_COUNT;
     }
 
@@ -133,6 +141,11 @@ impl CellScan {
         self.match_count
     }
 
+    /// Returns the distance beyond which short codes may have hidden a match.
+    pub(super) fn get_threshold(&self) -> f32 {
+        self.pruning.get_threshold()
+    }
+
     pub(super) fn is_complete(&self) -> bool {
         self.read_cell_count == self.order.cells.len()
     }
@@ -140,34 +153,40 @@ impl CellScan {
     /// Reads further cells until all that have been read have about `match_count` matches.
     pub(super) fn read_cells(&mut self, task: &mut CellTask, match_count: usize) {
         while self.match_count < match_count && !self.is_complete() && !task.source.has_failed() {
-            if let CellGoal::Nearest(count) = task.goal
-                && self.nearest.len() == task.width
-            {
-                (self.pruning).update_threshold(task.probe, &self.nearest[..count]);
-            }
-            let start = self.read_cell_count;
-            let ranks = start..self.order.cells.len().min(start + self.step_cell_count);
-            let wasted_count = self.selected_count.saturating_sub(2 * self.match_count);
-            let wasted_cost =
-                wasted_count as f64 / self.selected_count as f64 * self.selected_cost as f64;
-            if self.buckets.is_empty() && wasted_cost as usize > task.listing_cost / WASTE_DIVISOR {
-                self.list_matches(task);
-            }
-            match self.buckets.is_empty() {
-                true => self.measure_pages(task, &ranks),
-                false => self.measure_buckets(task, &ranks),
-            }
-            self.verify_candidates(task, &ranks);
-            self.sampled_nodes.sort_unstable();
-            self.sampled_nodes.dedup();
-            task.retain_matches(&self.order, &ranks, &mut self.sampled_nodes);
-            let new_count =
-                self.sampled_nodes.drain(..).count() * SAMPLE_DIVISORS[self.sample_index] as usize;
-            (self.read_cell_count, self.match_count) = (ranks.end, self.match_count + new_count);
-            let step_count = STEP_MATCH_COUNT.max(self.match_count / STEP_DIVISOR);
-            self.step_cell_count = (ranks.len() * step_count / new_count.max(step_count / 2))
-                .clamp(MIN_STEP_CELL_COUNT, MAX_STEP_CELL_COUNT);
+            self.read_step(task);
         }
+    }
+
+    pub(super) fn read_step(&mut self, task: &mut CellTask) {
+        if let CellGoal::Nearest(count) = task.goal
+            && self.nearest.len() == task.width
+        {
+            let is_proof = self.sample_index.is_none();
+            (self.pruning).update_threshold(task.probe, (&self.nearest, count), is_proof);
+        }
+        let start = self.read_cell_count;
+        let end = start.max(self.order.unscored_count) + self.step_cell_count;
+        let ranks = start..end.min(self.order.cells.len());
+        let wasted_count = self.selected_count.saturating_sub(2 * self.match_count);
+        let wasted_cost =
+            wasted_count as f64 / self.selected_count as f64 * self.selected_cost as f64;
+        if self.buckets.is_empty() && wasted_cost as usize > task.listing_cost / WASTE_DIVISOR {
+            self.list_matches(task);
+        }
+        match self.buckets.is_empty() {
+            true => self.measure_pages(task, &ranks),
+            false => self.measure_buckets(task, &ranks),
+        }
+        self.verify_candidates(task, &ranks);
+        self.sampled_nodes.sort_unstable();
+        self.sampled_nodes.dedup();
+        task.retain_matches(&self.order, &ranks, &mut self.sampled_nodes);
+        let divisor = self.sample_index.map_or(0, |index| SAMPLE_DIVISORS[index]);
+        let new_count = self.sampled_nodes.drain(..).count() * divisor as usize;
+        (self.read_cell_count, self.match_count) = (ranks.end, self.match_count + new_count);
+        let step_count = STEP_MATCH_COUNT.max(self.match_count / STEP_DIVISOR);
+        self.step_cell_count = (self.step_cell_count * step_count / new_count.max(step_count / 2))
+            .clamp(MIN_STEP_CELL_COUNT, MAX_STEP_CELL_COUNT);
     }
 
     fn measure_pages(&mut self, task: &mut CellTask, ranks: &Range<usize>) {
@@ -199,14 +218,19 @@ impl CellScan {
             let mask = masks[index];
             (pages[count], cells[count], masks[count]) = (pages[index], cells[index], mask);
             count += usize::from(mask != 0);
-            self.selected_count += mask.count_ones() as usize;
         }
         let (pages, cells, masks) = (&pages[..count], &cells[..count], &mut masks[..count]);
-        (task.members).select_samples(self.sample_index, (pages, masks), &mut self.sampled_masks);
-        let tested_count =
-            (self.pruning).prune_pages((task.view, task.probe), &self.order, (pages, cells), masks);
+        self.selected_count += masks
+            .iter()
+            .map(|mask| mask.count_ones() as usize)
+            .sum::<usize>();
+        let tested_count = (self.pruning).prune_pages(
+            task,
+            (&self.order, self.sample_index),
+            (pages, cells),
+            masks,
+        );
         self.selected_cost += tested_count / SHORT_CODES_PER_CODE;
-        (masks.iter_mut().zip(&self.sampled_masks)).for_each(|(mask, sampled)| *mask |= sampled);
         (task.members).append_nodes(pages, masks, task.get_slot_count(), &mut self.nodes);
     }
 
@@ -280,10 +304,12 @@ impl CellScan {
 
     /// Empties `nodes` into `candidates` and `sampled_nodes`.
     fn measure_nodes(&mut self, task: &mut CellTask, ranks: &Range<usize>) {
-        let (bound, sample_index) = (self.compute_bound(task.width), self.sample_index);
+        let bound = self.compute_bound(task.width);
         let nodes = self.nodes.iter().copied();
-        let sampled_nodes = nodes.clone().filter(|&node| is_sampled(node, sample_index));
-        self.sampled_nodes.extend(sampled_nodes.map(SlotIndex));
+        if let Some(sample_index) = self.sample_index {
+            let sampled_nodes = nodes.clone().filter(|&node| is_sampled(node, sample_index));
+            self.sampled_nodes.extend(sampled_nodes.map(SlotIndex));
+        }
         match task.goal {
             CellGoal::Range(radius) => (self.candidates).extend(
                 list_range_candidates(*task.probe, nodes, radius)
@@ -368,7 +394,10 @@ impl CellTask<'_, '_> {
         nodes: &mut Vec<SlotIndex>,
     ) {
         let rows = self.probe.rows;
-        nodes.iter().for_each(|node| rows.prefetch_state(node.0));
+        for node in &*nodes {
+            rows.prefetch_state(node.0);
+            self.cells.prefetch_cell(node.0);
+        }
         let mut cells = rows
             .read_cells(self.cells, nodes.iter().map(|node| node.0))
             .into_iter();

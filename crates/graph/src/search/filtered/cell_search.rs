@@ -10,6 +10,7 @@ use super::{FilterSize, MatchSource};
 use crate::codes::CodeTable;
 use crate::graph::View;
 use crate::search::beam::{BeamLimits, Candidate};
+use crate::search::budget::compute_power;
 use crate::search::traversal::{Routing, Traversal};
 use crate::search::{MAX_MARGIN, Neighbor, NodeFilter, SearchMethod, SearchQuery, SearchScratch};
 use crate::{CellMembers, Graph, VectorSource};
@@ -20,11 +21,18 @@ use vecgraft_model::cancellation::check_cancellation;
 const ROUND_GROWTH: f64 = std::f64::consts::SQRT_2;
 /// For this many matches that a search reads from cells, it checks one of the nearest nodes that links
 /// have led to, and expands it if it matches. So links get little work if they rarely lead to matches.
-const MATCHES_PER_EXPANSION: usize = 96;
+const MATCHES_PER_EXPANSION: usize = 384;
+/// Among more matches than this, a doubling of the work finds a smaller part of the missing ones, so fewer
+/// candidates may be replaced: by the eighth root of the ratio.
+const REFERENCE_MATCH_COUNT: f32 = 500_000.0;
 /// The last doubling of the work must have found none of this many nearest matches.
 const STABLE_HIT_COUNT: usize = 10;
+/// A cell search costs far more than its vector reads, so it ranks with a wider margin than a traversal.
+const ADDED_RANKING_MARGIN: f32 = 1.0;
 /// If the ranking refutes its candidates, a search is repeated with this many times as many.
 const RETRY_WIDTH_FACTOR: usize = 8;
+/// A scan of all cells has this many times as many at once, which spares most far queries a second pass.
+const SCAN_WIDTH_FACTOR: usize = 3;
 /// Short codes save a range nothing once it has this fraction of the nodes. The count bounds its memory.
 const RANGE_DIVISOR: usize = 16;
 const MAX_RANGE_COUNT: usize = 1 << 17;
@@ -111,7 +119,7 @@ impl Graph {
         let (codes, members) = self.rank_cells(query, &view, SearchMethod::CodeScan, scratch)?;
         let (scan, goal) = (&mut scratch.cell_scan, CellGoal::Range(radius));
         let live_count = view.header.counts.live_count;
-        scan.start_scan(&scratch.code.query, goal, live_count.into());
+        scan.start_scan(&scratch.code.query, goal, live_count.into(), false);
         let task = &mut CellTask {
             probe: &mut scratch.code.create_probe(rows, codes),
             cells: &self.cells,
@@ -124,7 +132,7 @@ impl Graph {
             listing_cost: usize::MAX,
         };
         while !scan.is_complete() && scan.nearest.len() < task.width && !task.source.has_failed() {
-            scan.read_cells(task, scan.match_count + 1);
+            scan.read_step(task);
         }
         let nodes = std::mem::take(&mut scan.nearest).into_iter();
         (nodes.len() < task.width).then(|| nodes.map(|one| SlotIndex(one.get_node())).collect())
@@ -173,11 +181,17 @@ impl Graph {
         let Some((codes, members)) = tables.flatten() else {
             return false;
         };
-        for width_factor in [1, RETRY_WIDTH_FACTOR] {
+        let is_partial = method == SearchMethod::CellSearch;
+        // The factors on the candidates, and on the results that short codes must not hide.
+        let attempts: &[_] = match is_partial {
+            true => &[(1, 1), (RETRY_WIDTH_FACTOR, RETRY_WIDTH_FACTOR)],
+            false => &[(SCAN_WIDTH_FACTOR, 1)],
+        };
+        for &(width_factor, count_factor) in attempts {
             let (scan, traversal) = (&mut scratch.cell_scan, &mut scratch.traversal);
             let width = query.get_scan_width().saturating_mul(width_factor);
-            let goal = CellGoal::Nearest(query.result_count.saturating_mul(width_factor));
-            scan.start_scan(&scratch.code.query, goal, size.match_count);
+            let goal = CellGoal::Nearest(query.result_count.saturating_mul(count_factor));
+            scan.start_scan(&scratch.code.query, goal, size.match_count, is_partial);
             scratch.code.visit_lowered_probe(rows, codes, |probe| {
                 let task = &mut CellTask {
                     probe,
@@ -190,15 +204,21 @@ impl Graph {
                     width,
                     listing_cost: (size.estimate_listing_cost() + size.match_count) as usize,
                 };
-                match method {
-                    SearchMethod::CodeScan => scan.read_cells(task, usize::MAX),
-                    _ => run_rounds(scan, traversal, task, query, size),
+                match is_partial {
+                    true => run_rounds(scan, traversal, task, query, size),
+                    false => scan.read_cells(task, usize::MAX),
                 }
             });
             scan.release_buckets();
             std::mem::swap(&mut scratch.scan.candidates, &mut scan.nearest);
-            (scratch.scan).estimate_candidates(&mut scratch.code.create_probe(rows, codes));
-            for margin in [query.get_ranking_margin(), MAX_MARGIN] {
+            let last_bound =
+                (scratch.scan).estimate_candidates(&mut scratch.code.create_probe(rows, codes));
+            let unlisted_bound = last_bound
+                .filter(|_| !is_partial && scratch.scan.candidates.len() == width)
+                .map(|bound| bound.min(scan.get_threshold()));
+            let first_margin = query.get_ranking_margin() + ADDED_RANKING_MARGIN;
+            let margins = [first_margin.min(MAX_MARGIN), MAX_MARGIN];
+            for &margin in &margins[usize::from(!is_partial)..] {
                 let (candidates, probe) = (
                     &scratch.scan.candidates,
                     &scratch.code.create_probe(rows, codes),
@@ -212,6 +232,7 @@ impl Graph {
                     limits,
                     probe,
                 );
+                scratch.ranking.unlisted_bound = unlisted_bound;
                 if self.measure_selected(query, vectors, scratch) || source.has_failed() {
                     return true;
                 }
@@ -230,8 +251,10 @@ fn run_rounds(
     size: &FilterSize,
 ) {
     let stable_count = query.get_scan_width();
-    let max_replaced_count =
-        (query.get_max_replaced_fraction() * stable_count as f64).round() as usize;
+    let size_ratio = (size.match_count as f32 / REFERENCE_MATCH_COUNT).max(1.0);
+    let max_replaced_fraction =
+        query.get_max_replaced_fraction() / f64::from(compute_power(size_ratio, 8));
+    let max_replaced_count = (max_replaced_fraction * stable_count as f64).round() as usize;
     // Only its budget ends the traversal.
     traversal.start_run(BeamLimits {
         distance_margin: f32::MAX,
