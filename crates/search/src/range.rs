@@ -26,6 +26,8 @@ const GRAPH_RESULT_COUNTS: [usize; 5] = [32, 128, 512, 2048, 8192];
 /// `journal/filtered-search.md`.
 const EFFORT_FACTOR: u32 = 2;
 const DISTANCE_MARGIN_FACTOR: f32 = 1.5;
+/// A scan of all cells takes as long as one of the codes of a filter that accepts one node in this many.
+const CELL_SCAN_FACTOR: f64 = 8.0;
 /// A scan reads the codes of this many nodes at a time.
 const CODE_BATCH_LENGTH: usize = 1 << 17;
 
@@ -105,7 +107,7 @@ impl Search<'_> {
         &mut self,
         range: &RangeClause,
         clause: &VectorClause,
-        visit: impl FnMut(Neighbor),
+        mut visit: impl FnMut(Neighbor),
     ) -> Result<(), Interruption> {
         let (table, pinned) = (&*clause.table, self.find_pinned_graph(clause));
         let mut candidates = Candidates::new(self, clause);
@@ -155,9 +157,19 @@ impl Search<'_> {
             let needs_scan = is_complete
                 && (scratch.get_costs().is_exhausted
                     || graph.judge_hits(query, &found, Some(max_distance), &source, scratch)
-                        != Escalation::None);
+                        >= Escalation::WideSearch);
             source.check_reads()?;
             if needs_scan {
+                let is_dense = |count| count * CELL_SCAN_FACTOR > f64::from(live_count);
+                if candidates.check_count(self, live_count, is_dense)?
+                    && let scratch = &mut self.context.graph_scratch
+                    && let Some(nodes) =
+                        graph.list_cell_range_candidates(query, max_distance, scratch)
+                {
+                    self.context.set_exact_query(clause);
+                    self.context.node_slots = nodes;
+                    return (self.context).measure_nodes(self.store, self.undo, clause, &mut visit);
+                }
                 break;
             }
             if is_complete {

@@ -92,7 +92,7 @@ impl View {
     }
 
     /// Returns the mean number of members that the cells should have.
-    fn compute_target_cell_size(&self) -> u32 {
+    pub(crate) fn compute_target_cell_size(&self) -> u32 {
         let live_count = self.header.counts.live_count;
         let min_size = live_count / (self.get_max_cell_count() as u32 / 4 * 3);
         (live_count.isqrt() / CELLS_PER_ROOT).max(min_size.max(MIN_TARGET_SIZE))

@@ -6,6 +6,7 @@
 
 pub(crate) mod beam;
 mod budget;
+mod cell_seeds;
 mod coarse;
 pub(crate) mod filtered;
 mod frontier;
@@ -374,6 +375,7 @@ impl Graph {
         query: SearchQuery<'a>,
     ) -> SearchTask<'a> {
         SearchTask {
+            graph: self,
             rows: self.read_rows(query.pinned),
             view,
             bands: bands.map_or(&[], |bands| &bands.bands[..]),

@@ -11,8 +11,9 @@
 use super::beam::{Beam, BeamLimits};
 use super::coarse::CoarseSearch;
 use super::link_probe::LinkProbe;
-use super::probe::{ExactProbe, Probe};
+use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::range::list_range_candidates;
+use super::ranking::compare_neighbors;
 use super::refining_probe::RefiningProbe;
 use super::task::{Results, SearchTask};
 use super::traversal::{Ending, Routing, Traversal};
@@ -29,6 +30,8 @@ const MAX_UNCOVERED_FRACTION: f32 = 0.08;
 const ESCALATION_WIDTH_FACTOR: usize = 4;
 /// A traversal is hard if it has not converged after this multiple of its beam width.
 const HARD_WIDTH_FACTOR: usize = 6;
+/// A scan may miss one in this many results that a traversal has found.
+const RESULTS_PER_SCAN_MISS: usize = 10;
 
 impl Graph {
     /// Returns up to `result_count` distinct live nodes, nearest first, already re-ranked with exact
@@ -76,7 +79,7 @@ impl Graph {
         &scratch.ranking.neighbors
     }
 
-    /// Improves the results in the ranking by a scan of all codes. Unlike `scan_nodes`, it reads a bounded
+    /// Improves the results in the ranking by a scan of all cells or codes. Unlike `scan_nodes`, it reads a bounded
     /// number of vectors if the codes cannot rank the nodes.
     fn scan_for_nearer_nodes(
         &self,
@@ -85,16 +88,31 @@ impl Graph {
         scratch: &mut SearchScratch,
     ) {
         let earlier_results = std::mem::take(&mut scratch.ranking.neighbors);
-        let nodes = task.list_live_nodes();
-        if self.try_short_scan(task.query, task.view, nodes, vectors, scratch) {
+        // A scan that has missed earlier results has missed others too.
+        let merge_results = |scratch: &mut SearchScratch| {
+            let neighbors = &mut scratch.ranking.neighbors;
+            let scanned_results = neighbors.clone();
+            let mut results = Results {
+                task,
+                buffers: &mut scratch.merge_buffers,
+                neighbors,
+            };
+            results.add_nodes(earlier_results.iter().map(|hit| (hit.node.0, hit.distance)));
+            let is_missed = |hit: &&Neighbor| {
+                (scanned_results.binary_search_by(|other| compare_neighbors(other, hit))).is_err()
+            };
+            let missed_count = results.neighbors.iter().filter(is_missed).count();
+            missed_count <= task.query.result_count / RESULTS_PER_SCAN_MISS
+        };
+        let is_ranked = (self.scan_cells(task.query, None, vectors, scratch)).is_some();
+        if merge_results(scratch) && is_ranked {
             return;
         }
-        let mut results = Results {
-            task,
-            buffers: &mut scratch.merge_buffers,
-            neighbors: &mut scratch.ranking.neighbors,
-        };
-        results.add_nodes(earlier_results.iter().map(|hit| (hit.node.0, hit.distance)));
+        let nodes = task.list_live_nodes();
+        let is_ranked = self.try_short_scan(task.query, task.view, nodes, vectors, scratch);
+        if merge_results(scratch) && is_ranked {
+            return;
+        }
         scratch.is_exhausted = scratch.run_escalation(task, None, vectors) == Ending::Exhausted;
         scratch.work.is_exhausted |= scratch.is_exhausted;
     }
@@ -135,7 +153,8 @@ impl SearchScratch {
                     vectors,
                     scratch: &mut self.exact,
                 };
-                let ending = task.traverse_from_seeds(&mut self.traversal, &mut self.coarse, probe);
+                let (traversal, coarse) = (&mut self.traversal, &mut self.coarse);
+                let ending = task.traverse_from_seeds(traversal, coarse, probe, None);
                 if ending == Ending::Abandoned {
                     return Err(ending);
                 }
@@ -156,7 +175,8 @@ impl SearchScratch {
         let probe = &mut self.code.create_probe(task.rows, task.view.codes.as_ref()?);
         let (traversal, ranking) = (&mut self.traversal, &mut self.ranking);
         self.work.record_method(SearchMethod::CodeTraversal);
-        let mut ending = task.traverse_from_seeds(traversal, &mut self.coarse, probe);
+        let code_probe = Some(*probe);
+        let mut ending = task.traverse_from_seeds(traversal, &mut self.coarse, probe, code_probe);
         while ending != Ending::Abandoned {
             let beam = &mut traversal.beam;
             let candidates = beam.get_candidates();
@@ -336,12 +356,14 @@ impl SearchTask<'_> {
         }
     }
 
-    /// Runs the traversal of the first stage, with the nodes of a coarse traversal as further seeds.
+    /// Runs the traversal of the first stage, with the nodes of a coarse traversal as further seeds, and
+    /// with a `code_probe` also members of the nearest cells.
     fn traverse_from_seeds(
         &self,
         traversal: &mut Traversal,
         coarse: &mut CoarseSearch,
         probe: &mut impl LinkProbe,
+        code_probe: Option<CodeProbe<'_>>,
     ) -> Ending {
         let width = self.query.get_beam_width();
         self.start_run(traversal, self.create_limits());
@@ -371,13 +393,18 @@ impl SearchTask<'_> {
                 break;
             }
             budget = expanded_count.saturating_add(coarse.budget.max(min_budget));
-            ending = match self.filter {
-                Some(_) => self.expand_to_matches(traversal, probe, budget),
-                None => self.expand_within_budget(traversal, probe, budget),
-            };
+            ending = self.expand_within_budget(traversal, probe, budget);
             if ending == Ending::Abandoned {
-                break;
+                return ending;
             }
+        }
+        if let Some(code_probe) = code_probe.filter(|_| ending == Ending::Converged)
+            && let candidates = traversal.beam.get_candidates()
+            && let seeds = self.list_cell_seeds(code_probe, candidates, &mut coarse.lists)
+            && !seeds.is_empty()
+        {
+            traversal.add_seeds(probe, &seeds);
+            ending = self.expand_within_budget(traversal, probe, budget);
         }
         ending
     }
@@ -389,6 +416,9 @@ impl SearchTask<'_> {
         probe: &mut impl Probe,
         budget: usize,
     ) -> Ending {
+        if self.filter.is_some() {
+            return self.expand_to_matches(traversal, probe, budget);
+        }
         let easy_count = (self.query.get_beam_width()).saturating_mul(HARD_WIDTH_FACTOR);
         traversal.beam.limits.max_expansion_count = easy_count.min(budget);
         if self.expand_nodes(traversal, probe) == Ending::Converged {

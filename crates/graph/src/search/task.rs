@@ -2,13 +2,14 @@
 
 use super::ranking::compare_neighbors;
 use super::{Neighbor, NodeFilter, RowReader, SearchQuery, TraversalLimits};
-use crate::graph::View;
+use crate::graph::{Graph, View};
 use crate::norm_bands::NormBand;
 use std::cell::RefCell;
 use vecgraft_model::SlotIndex;
 
 #[derive(Clone, Copy)]
 pub(super) struct SearchTask<'a> {
+    pub graph: &'a Graph,
     pub rows: RowReader<'a>,
     pub view: &'a View,
     /// Empty unless the field has norm points.

@@ -2,14 +2,16 @@
 //!
 //! Links and cells lead to the vectors whose neighborhood is near the query. They do not lead to one that
 //! shares only a rare direction with it, such as a product of a small brand, and the search converges all
-//! the same. Two observations show that such vectors may exist:
+//! the same. Three observations show that such vectors may exist:
 //!
 //! - A hit is *isolated*: the nodes that it links to are far from the query, so it was found by chance.
-//! - The query is *foreign*: its hits are far, and so are all cells, or the hits lie in a distant cluster.
+//! - The hits are *scattered*: they lie in several cells that are far from the query.
+//! - The query is *foreign*: its hits are far, and so are all cells.
 //!
 //! Invariant: the decision depends only on the query, the hits and the pinned version, and uses only
 //! operations that round alike on all platforms. `journal/far-hits.md` has the measurements.
 
+use super::cell_seeds::NearCell;
 use super::link_probe::{LinkLists, LinkProbe};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::{Neighbor, RowReader, SearchMethod, SearchQuery, SearchScratch};
@@ -17,7 +19,7 @@ use crate::config::MAX_ROW_WIDTH;
 use crate::graph::View;
 use crate::{Graph, VectorSource};
 use std::mem::take;
-use vecgraft_distance::{DistancePredictions, Measure};
+use vecgraft_distance::DistancePredictions;
 
 /// The nearest hits that are judged.
 const JUDGED_HIT_COUNT: usize = 10;
@@ -25,9 +27,10 @@ const JUDGED_HIT_COUNT: usize = 10;
 /// once the hits are not near.
 const BACKGROUND_POINT_COUNTS: [usize; 2] = [16, 96];
 /// A *relative distance* is a fraction of the way from the least distance to the background. Hits within
-/// the first are trusted, and those beyond the second are far.
-const MAX_NEAR_DISTANCE: f32 = 0.3;
+/// the first are trusted. Those beyond the second are far, and beyond the third about as near as chance.
+const MAX_NEAR_DISTANCE: f32 = 0.25;
 const MIN_FAR_DISTANCE: f32 = 0.42;
+const MIN_CHANCE_DISTANCE: f32 = 0.56;
 /// The *isolation* of a hit is the fraction of the way back to the background that its link with this
 /// index leads, in the order of their distances from the query.
 const JUDGED_LINK_INDEX: usize = 3;
@@ -35,19 +38,25 @@ const JUDGED_LINK_INDEX: usize = 3;
 /// not isolated.
 const MAX_COPY_DISTANCE: f32 = 0.1;
 /// One hit with the first isolation widens the search, or two if it is for `MIN_LARGE_RESULT_COUNT` results.
-/// `ISOLATED_HIT_COUNT` hits with the second need a scan.
-const MIN_ISOLATIONS: [f32; 2] = [0.47, 0.52];
+/// `ISOLATED_HIT_COUNT` hits with the second need a scan, and so does one with the third.
+const MIN_ISOLATIONS: [f32; 3] = [0.47, 0.52, 0.7];
 const MIN_LARGE_RESULT_COUNT: usize = 32;
 const ISOLATED_HIT_COUNT: usize = 3;
+/// Where links mean little, as among unstructured vectors, that many hits have this isolation.
+const MIN_WEAK_ISOLATION: f32 = 0.35;
+/// Hits are scattered if the centroids of as many of their cells lie this fraction of the way back: among
+/// the judged hits, or among up to `MAX_SCATTERED_HIT_COUNT`.
+const MIN_CENTROID_ISOLATIONS: [f32; 2] = [0.45, 0.6];
+const MAX_SCATTERED_HIT_COUNT: usize = 128;
 /// The *excess* of a squared distance is the fraction by which it exceeds the typical cell's squared radius.
-/// A query is foreign if the excesses of its last hit and of its nearest centroid have a larger product
-/// than this. Without cells it is foreign if its hits are beyond the second relative distance.
-const MAX_EXCESS_PRODUCT: f32 = 0.9;
-const MIN_FOREIGN_DISTANCE: f32 = 0.56;
+/// A query is foreign if the excesses of its last hit and of its nearest centroid have a larger product than
+/// the first, or than the second if its hits are isolated or as near as chance.
+const MAX_EXCESS_PRODUCTS: [f32; 2] = [2.0, 0.9];
+/// Without cells it is foreign if its hits are as near as chance, or if their links are this many times
+/// shorter than the way to them.
+const MAX_LINK_MULTIPLE: f32 = 2.6;
 /// A range must find 99% of its matches, which links do only within this relative distance.
 const MAX_RANGE_DISTANCE: f32 = 0.48;
-/// So is the query of a traversal if the links of its hits are this many times shorter than the way to them.
-const MAX_LINK_MULTIPLE: f32 = 2.6;
 /// The factors of a widened search: on its beam width and budgets, and on its distance margin.
 const WIDE_EFFORT_FACTOR: u32 = 4;
 const WIDE_DISTANCE_MARGIN_FACTOR: f32 = 1.6;
@@ -58,6 +67,8 @@ const WIDE_COST_FACTOR: usize = 8;
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd)]
 pub enum Escalation {
     None,
+    /// A scan if that is cheaper than a wide search.
+    CheapScan,
     WideSearch,
     Scan,
 }
@@ -100,8 +111,8 @@ impl UnbiasedProbe for ExactProbe<'_> {
 /// What the entry points and the links of the hits show.
 struct Observation {
     relative_distance: f32,
-    /// The distance of the middle or the last hit from the query, in lengths of its median link: the lower.
-    link_multiple: f32,
+    /// The median distance of the background.
+    background_distance: f32,
     /// In descending order.
     isolations: [f32; JUDGED_HIT_COUNT],
 }
@@ -152,12 +163,13 @@ fn observe_hits(
     isolations.sort_unstable_by(|left, right| right.total_cmp(left));
     Some(Observation {
         relative_distance,
-        link_multiple: measure_link_multiple(probe, rows, hits, &mut buffers.lists),
+        background_distance: median,
         isolations,
     })
 }
 
-/// `hits` must not be empty.
+/// Returns the distance of the middle or the last of `hits` from the query, in lengths of its median link:
+/// the lower. `hits` must not be empty.
 fn measure_link_multiple(
     probe: &mut impl LinkProbe,
     rows: RowReader<'_>,
@@ -177,48 +189,58 @@ fn measure_link_multiple(
     multiples.fold(f32::INFINITY, f32::min)
 }
 
-/// Returns whether the query is foreign to all of `cells` if its last hit is at `hit_distance`, or `None` if
-/// none of them has a centroid.
-fn is_foreign_to_cells(
+fn measure_hit_cells(
     probe: CodeProbe<'_>,
-    (view, hit_distance): (&View, f32),
-    cells: impl Iterator<Item = usize>,
-    buffers: &mut TrustBuffers,
-) -> Option<bool> {
-    let (
-        centroids,
-        TrustBuffers {
-            nodes, distances, ..
-        },
-    ) = (&view.cells.centroids, buffers);
-    nodes.clear();
-    nodes.extend(
-        (cells.filter(|&cell| centroids.get_radius(cell).is_some())).map(|cell| cell as u32),
-    );
-    let get_code = |cell: u32| centroids.get_code(cell as usize);
-    probe.query.estimate_distances(nodes, get_code, distances);
-    probe.count_reads(nodes.len());
-    let pairs = nodes.iter().copied().zip(distances.iter().copied());
-    let (cell, distance) = pairs.min_by(|left, right| left.1.total_cmp(&right.1))?;
-    let [squared_distance, squared_hit_distance] = match probe.query.get_measure() {
-        Measure::Cosine => [2.0 * distance, 2.0 * hit_distance],
-        // The query is scaled to the norm of the cell's members.
-        Measure::InnerProduct => {
-            (probe.codes.origin_query).estimate_distances(&[cell], get_code, distances);
-            let radius = centroids.get_radius(cell as usize)?;
-            let squared_norm = distances[0] + radius * radius;
-            let scale = 2.0 * squared_norm.sqrt() / probe.query.compute_norm();
-            [
-                squared_norm + distances[0] + scale * distance,
-                2.0 * squared_norm + scale * hit_distance,
-            ]
+    (graph, view): (&Graph, &View),
+    hits: &[Neighbor],
+) -> Vec<NearCell> {
+    let cells = (probe.rows).read_cells(&graph.cells, hits.iter().map(|hit| hit.node.0));
+    NearCell::measure_cells(probe, &view.cells.centroids, &cells)
+}
+
+impl Observation {
+    /// Returns whether `hits` are scattered over distant cells.
+    fn are_scattered(
+        &self,
+        probe: CodeProbe<'_>,
+        graph: (&Graph, &View),
+        hits: &[Neighbor],
+    ) -> bool {
+        let distance = hits.last().map_or(0.0, |hit| hit.distance);
+        let min_isolation = MIN_CENTROID_ISOLATIONS[usize::from(hits.len() > JUDGED_HIT_COUNT)];
+        let max_distance = distance + min_isolation * (self.background_distance - distance);
+        let cells = measure_hit_cells(probe, graph, hits);
+        let far_cells = cells.iter().filter(|near| {
+            let [square, max_square] =
+                near.compute_squares(probe, &graph.1.cells.centroids, max_distance);
+            square > max_square
+        });
+        distance < self.background_distance && far_cells.count() >= ISOLATED_HIT_COUNT
+    }
+
+    /// Returns whether the query of `hits`, which lie within `distance`, is foreign, or `None` if no cell has
+    /// a centroid.
+    fn is_foreign_to_cells(
+        &self,
+        probe: CodeProbe<'_>,
+        (graph, view): (&Graph, &View),
+        (hits, distance): (&[Neighbor], f32),
+        is_isolated: bool,
+    ) -> Option<bool> {
+        let centroids = &view.cells.centroids;
+        let is_doubtful = is_isolated || self.relative_distance > MIN_CHANCE_DISTANCE;
+        let radius = centroids.estimate_typical_radius();
+        let compute_excess = |square: f32| (square / (radius * radius) - 1.0).max(0.0);
+        let is_far = |near: &NearCell| {
+            let excesses = (near.compute_squares(probe, centroids, distance)).map(compute_excess);
+            excesses[0] * excesses[1] > MAX_EXCESS_PRODUCTS[usize::from(is_doubtful)]
+        };
+        // The cells of the hits usually spare the others.
+        match (measure_hit_cells(probe, (graph, view), hits).first()).is_none_or(is_far) {
+            true => (NearCell::list_nearest(probe, centroids, 1).first()).map(is_far),
+            false => Some(false),
         }
-        _ => [distance, hit_distance],
-    };
-    let radius = centroids.estimate_typical_radius();
-    let compute_excess = |square: f32| (square / (radius * radius) - 1.0).max(0.0);
-    let [hit_excess, cell_excess] = [squared_hit_distance, squared_distance].map(compute_excess);
-    Some(hit_excess * cell_excess > MAX_EXCESS_PRODUCT)
+    }
 }
 
 impl SearchQuery<'_> {
@@ -264,11 +286,12 @@ impl Graph {
                     _ => 0,
                 };
             scratch.work.method = scratch.work.method.max(earlier_method);
-            if escalation != Escalation::WideSearch {
-                return escalation == Escalation::None;
-            }
-            if !is_wide && measured_count * WIDE_COST_FACTOR >= candidate_count {
-                return false;
+            let is_scan_cheap = !is_wide && measured_count * WIDE_COST_FACTOR >= candidate_count;
+            match escalation {
+                Escalation::None => return true,
+                Escalation::CheapScan => return !is_scan_cheap,
+                Escalation::WideSearch if !is_scan_cheap => {}
+                _ => return false,
             }
         }
         true
@@ -301,57 +324,59 @@ impl Graph {
             hits.partition_point(|hit| hit.distance <= radius)
         });
         let hits = &hits[inner_count.saturating_sub(JUDGED_HIT_COUNT * 2 / 3)..];
-        let hits = &hits[..hits.len().min(JUDGED_HIT_COUNT)];
+        let [hits, more_hits] =
+            [JUDGED_HIT_COUNT, MAX_SCATTERED_HIT_COUNT].map(|count| &hits[..count.min(hits.len())]);
         let distance = radius.unwrap_or(hits.last().map_or(0.0, |hit| hit.distance));
         let (judged, buffers) = ((hits, distance), &mut scratch.trust_buffers);
-        let code_probe = (view.codes.as_ref()).map(|codes| scratch.code.create_probe(rows, codes));
-        let observation = match code_probe {
-            Some(mut probe) => observe_hits(&mut probe, (view, rows), judged, buffers),
-            None => {
-                let probe = &mut ExactProbe {
-                    rows,
-                    vectors,
-                    scratch: &mut scratch.exact,
-                };
-                observe_hits(probe, (view, rows), judged, buffers)
-            }
+        let mut code_probe =
+            (view.codes.as_ref()).map(|codes| scratch.code.create_probe(rows, codes));
+        let exact_probe = &mut ExactProbe {
+            rows,
+            vectors,
+            scratch: &mut scratch.exact,
         };
-        let Some(Observation {
-            relative_distance,
-            link_multiple,
-            isolations,
-        }) = observation
-        else {
+        let Some(observation) = (match &mut code_probe {
+            Some(probe) => observe_hits(probe, (view, rows), judged, buffers),
+            None => observe_hits(exact_probe, (view, rows), judged, buffers),
+        }) else {
             return Escalation::None;
         };
-        if radius.is_some()
-            && (relative_distance > MAX_RANGE_DISTANCE || isolations[0] > MIN_ISOLATIONS[0])
-        {
-            return Escalation::Scan;
-        }
+        let (relative_distance, isolations) =
+            (observation.relative_distance, observation.isolations);
+        let misses_range = radius.is_some()
+            && (relative_distance > MAX_RANGE_DISTANCE || isolations[0] > MIN_ISOLATIONS[0]);
         let rank = usize::from(query.result_count >= MIN_LARGE_RESULT_COUNT);
         let is_isolated = isolations[rank] > MIN_ISOLATIONS[0];
-        let mut judge_cells = |cells: &mut dyn Iterator<Item = usize>| {
-            is_foreign_to_cells(code_probe?, (view, distance), cells, buffers)
+        let has_bands = !view.get_norm_points().is_empty();
+        // With unequal norms under an inner product, the hits are the longest members of their cells.
+        let are_scattered = |probe| {
+            let judge_hits = |hits| observation.are_scattered(probe, (self, view), hits);
+            !has_bands
+                && (judge_hits(hits) || more_hits.len() > hits.len() && judge_hits(more_hits))
         };
-        // The cells of the hits usually spare the others.
-        let mut are_cells_far = || {
-            let hit_cells = rows.read_cells(&self.cells, hits.iter().map(|hit| hit.node.0));
-            judge_cells(&mut hit_cells.into_iter().map(usize::from)) != Some(false)
-                && judge_cells(&mut (0..view.cells.centroids.get_cell_count()))
-                    .unwrap_or(relative_distance > MIN_FOREIGN_DISTANCE)
+        let is_foreign_without_cells = || {
+            let lists = &mut buffers.lists;
+            let mut measure_links = || match code_probe {
+                Some(mut probe) => measure_link_multiple(&mut probe, rows, hits, lists),
+                None => measure_link_multiple(exact_probe, rows, hits, lists),
+            };
+            !has_bands
+                && (relative_distance > MIN_CHANCE_DISTANCE || measure_links() > MAX_LINK_MULTIPLE)
         };
-        // A filter that needs a cell search leaves such hits to any query.
-        let is_distant_cluster = link_multiple > MAX_LINK_MULTIPLE
-            && scratch.work.method != Some(SearchMethod::CellSearch);
-        // Among unequal norms under an inner product, every query would be foreign.
-        let is_foreign = (is_isolated || relative_distance > MIN_FAR_DISTANCE)
-            && view.get_norm_points().is_empty()
-            && (is_distant_cluster || are_cells_far());
-        if is_foreign || isolations[ISOLATED_HIT_COUNT - 1] > MIN_ISOLATIONS[1] {
+        let is_foreign =
+            |probe| observation.is_foreign_to_cells(probe, (self, view), judged, is_isolated);
+        if misses_range
+            || isolations[ISOLATED_HIT_COUNT - 1] > MIN_ISOLATIONS[1]
+            || isolations[0] > MIN_ISOLATIONS[2]
+            || code_probe.is_some_and(are_scattered)
+            || (is_isolated || relative_distance > MIN_FAR_DISTANCE)
+                && (code_probe.and_then(is_foreign)).unwrap_or_else(is_foreign_without_cells)
+        {
             Escalation::Scan
         } else if is_isolated {
             Escalation::WideSearch
+        } else if isolations[ISOLATED_HIT_COUNT - 1] > MIN_WEAK_ISOLATION {
+            Escalation::CheapScan
         } else {
             Escalation::None
         }

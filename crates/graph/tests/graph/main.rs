@@ -1,6 +1,7 @@
 //! Tests of the graph through its public interface.
 
 mod audit;
+mod between_clusters;
 mod cells;
 mod churn_cost;
 mod clusters;
