@@ -397,6 +397,7 @@ impl CellTask<'_, '_> {
         for node in &*nodes {
             rows.prefetch_state(node.0);
             self.cells.prefetch_cell(node.0);
+            self.source.prefetch_node(*node);
         }
         let mut cells = rows
             .read_cells(self.cells, nodes.iter().map(|node| node.0))

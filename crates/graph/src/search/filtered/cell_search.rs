@@ -40,6 +40,10 @@ const MAX_RANGE_COUNT: usize = 1 << 17;
 struct SourceFilter<'a>(&'a mut dyn MatchSource);
 
 impl NodeFilter for SourceFilter<'_> {
+    fn prefetch_node(&self, node: SlotIndex) {
+        self.0.prefetch_node(node);
+    }
+
     fn retain_nodes(&mut self, nodes: &mut Vec<SlotIndex>) {
         if !nodes.is_empty() {
             self.0.retain_nodes(nodes);
