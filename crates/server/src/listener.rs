@@ -46,6 +46,9 @@ pub fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
             TcpSocket::new_v6()
         }?;
         socket.set_reuseaddr(true)?;
+        // On Linux, accepted sockets inherit these.
+        socket.set_nodelay(true)?;
+        SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
@@ -104,8 +107,6 @@ async fn route_connection<B: Backend>(
     permit: OwnedSemaphorePermit,
 ) -> io::Result<()> {
     let connect_time = Instant::now();
-    socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
     let first_byte = match server.settings.access.requires_password() {
         true => timeout(AUTHENTICATION_TIMEOUT, peek_first_byte(&socket)).await??,
         false => peek_first_byte(&socket).await?,
@@ -165,4 +166,19 @@ async fn refuse_connection(mut socket: TcpStream, reason: &str) -> io::Result<()
     )
     .await??;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn give_accepted_sockets_the_options_of_the_listener() {
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let (stream, _) = accept_socket(&listener).await;
+        let socket = SockRef::from(&stream);
+        assert!(stream.nodelay().unwrap() && socket.keepalive().unwrap());
+        assert_eq!(socket.tcp_keepalive_time().unwrap(), KEEPALIVE_TIME);
+    }
 }

@@ -25,6 +25,9 @@ use tokio::runtime::{self, Handle, Runtime};
 /// Exceeds the tasks that one poll wakes. With tokio's default of 61, a task that hands the turn to the
 /// next search would wait behind newly ready sockets each time.
 const MAX_TASKS_PER_SOCKET_POLL: u32 = 4096;
+/// An event loop gives its searches at most 10 ms between two polls. Refusing this many takes less, so
+/// refusals leave searches half of the loop.
+const MAX_EVENTS_PER_SOCKET_POLL: usize = 256;
 
 /// Started before the first thread becomes `Background`.
 static SPAWNER: LazyLock<io::Result<ThreadPool>> = LazyLock::new(|| roles::SPAWNER.create_pool());
@@ -75,6 +78,7 @@ impl ThreadRole {
         let (sender, receiver) = std::sync::mpsc::channel::<Runtime>();
         self.spawn(move || receiver.recv().map_or((), |runtime| runtime.block_on(task)))?;
         let mut builder = runtime::Builder::new_current_thread();
+        builder.max_io_events_per_tick(MAX_EVENTS_PER_SOCKET_POLL);
         let runtime = self.build_runtime(builder.event_interval(MAX_TASKS_PER_SOCKET_POLL))?;
         let handle = runtime.handle().clone();
         sender

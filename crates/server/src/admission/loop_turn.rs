@@ -154,7 +154,7 @@ impl LoopTurn {
             (class, scaled_limit) = (next_class, scaled_limit * MEDIUM_TIME_RATIO);
         }
         if class != self.class {
-            self.enter_class(ticket, class, discard_progress).await?;
+            Box::pin(self.enter_class(ticket, class, discard_progress)).await?;
         }
         if self.class != CostClass::Cheap {
             let catch_up_clock = CatchUpClock::start_clock(true);

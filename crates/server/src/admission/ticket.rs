@@ -5,6 +5,7 @@ use super::cost_class::CostClass;
 use super::deadline::Deadline;
 use super::memory_queue::MemoryQueue;
 use super::queue::{ReadQueue, Turn};
+use futures_util::FutureExt;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -218,14 +219,18 @@ impl Admission {
 
 impl Ticket<'_> {
     /// Drops `read` at the end of the `TIMEOUT`.
-    pub async fn run_until_deadline<Output>(
+    ///
+    /// Each caller's future contains this one, and is copied for each search. So it has no timer unless it needs one.
+    pub fn run_until_deadline<Output>(
         &self,
         read: impl Future<Output = Output>,
-    ) -> Result<Output, CommandError> {
-        let Some(end_time) = self.deadline.get_end_time() else {
-            return Ok(read.await);
-        };
-        (timeout_at(end_time.into(), read).await).map_err(|_| self.record_expiry(end_time))
+    ) -> impl Future<Output = Result<Output, CommandError>> {
+        match self.deadline.get_end_time() {
+            None => read.map(Ok).left_future(),
+            Some(end_time) => (Box::pin(timeout_at(end_time.into(), read)))
+                .map(move |result| result.map_err(|_| self.record_expiry(end_time)))
+                .right_future(),
+        }
     }
 
     /// Drops `routing` if an overload begins while the search should still be in the queue of its node.
@@ -306,7 +311,6 @@ impl Ticket<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures_util::FutureExt;
 
     #[test]
     fn refuse_a_routed_search_for_the_queue_of_its_node_only_in_an_overload() {

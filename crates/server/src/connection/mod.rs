@@ -9,6 +9,7 @@ mod channel;
 mod data;
 mod input_buffer;
 mod machine;
+mod opening;
 mod output_buffer;
 mod reply_queue;
 mod session;
@@ -20,7 +21,6 @@ mod watch;
 use crate::access::User;
 use crate::backend::Backend;
 use crate::clients::LARGE_BUFFER_BYTES;
-use crate::clients::Registration;
 use crate::node_commands::{NodeReply, may_hand_over};
 use crate::reply_shape::ReplyShape;
 use crate::requester::CloseReason;
@@ -28,8 +28,8 @@ use crate::server::Server;
 use bytes::Bytes;
 use channel::Channel;
 use machine::{ConnectionMachine, Event, MachineConfig};
+use opening::AcceptedConnection;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -44,6 +44,7 @@ use vecgraft_protocol::{
 use vecgraft_store::measure_held_bytes;
 
 pub use machine::AUTHENTICATION_TIMEOUT;
+pub use opening::{OpeningQueue, start_connection};
 pub use socket::secure_socket;
 
 /// Time after which a pipeline lets the other connections of its event loop run.
@@ -71,37 +72,14 @@ struct Connection<B: Backend> {
     _permit: OwnedSemaphorePermit,
 }
 
-/// Hands a new client to an event loop.
-pub fn start_connection<B: Backend>(
-    server: Arc<Server<B>>,
-    stream: std::net::TcpStream,
-    address: SocketAddr,
-    connect_time: Instant,
-    establishment_bound: Instant,
-    permit: OwnedSemaphorePermit,
-) {
-    let Some(registration) = server.clients.register_client(address, connect_time) else {
-        return;
-    };
-    let runtime = server.event_loops[registration.client.get_loop_index()]
-        .runtime
-        .clone();
-    runtime.spawn(async move {
-        match Connection::open(server, stream, registration, establishment_bound, permit).await {
-            Ok(connection) => connection.run().await,
-            Err(error) => tracing::debug!(%address, %error, "client handshake failed"),
-        }
-    });
-}
-
 impl<B: Backend> Connection<B> {
-    async fn open(
-        server: Arc<Server<B>>,
-        stream: std::net::TcpStream,
-        registration: Registration,
-        establishment_bound: Instant,
-        permit: OwnedSemaphorePermit,
-    ) -> io::Result<Self> {
+    async fn open(server: Arc<Server<B>>, connection: AcceptedConnection) -> io::Result<Self> {
+        let AcceptedConnection {
+            stream,
+            registration,
+            establishment_bound,
+            permit,
+        } = connection;
         let config = MachineConfig {
             client_id: registration.client.id,
             establishment_bound,

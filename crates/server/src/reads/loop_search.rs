@@ -9,6 +9,7 @@ use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
 use crate::server::Server;
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 use tokio::time::timeout;
@@ -180,8 +181,12 @@ async fn run_search(
     ticket: &Ticket<'_>,
     request: &mut ReadRequest,
 ) -> Result<Result<(Box<SearchScratch>, ReplyCharge), PoolEntry>, ReadFailure> {
-    let turn = ticket.wait_for_loop_turn(node.get_serving_store()?.may_block_on_vectors());
-    let mut turn = waiter.serve_until(WaitReason::Queue, turn).await??;
+    // `serve_until` would hold two copies of a future that is not pinned here.
+    let mut turn = {
+        let may_suspend = node.get_serving_store()?.may_block_on_vectors();
+        let turn = pin!(ticket.wait_for_loop_turn(may_suspend));
+        waiter.serve_until(WaitReason::Queue, turn).await??
+    };
     let store = node.get_serving_store()?.clone();
     let Ok(stack) = JobStack::take_spare() else {
         return Ok(Err(CostClass::Cheap.into()));
@@ -210,8 +215,11 @@ async fn run_search(
             }
             Ok(output)
         };
-        let run_slice = ticket.run_until_deadline(run_slice);
-        if let Some(output) = waiter.serve_until(reason, run_slice).await?.flatten()? {
+        let output = {
+            let run_slice = pin!(ticket.run_until_deadline(run_slice));
+            waiter.serve_until(reason, run_slice).await?.flatten()?
+        };
+        if let Some(output) = output {
             break output;
         }
         let Some(search) = discarded_search else {

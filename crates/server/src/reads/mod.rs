@@ -90,8 +90,7 @@ async fn execute_admitted_reads(
     if let Some(position @ Position(1..)) = request.min_position {
         let wait =
             ticket.run_until_deadline(server.node.wait_for_position(position, POSITION_TIMEOUT));
-        requester
-            .wait_for(WaitReason::Data, wait)
+        Box::pin(requester.wait_for(WaitReason::Data, wait))
             .await?
             .flatten()?;
     }
