@@ -36,7 +36,7 @@ const URGENT_PAUSE_FACTOR: u32 = 1;
 const ROUTINE_PAUSE_FACTOR: u32 = 9;
 /// On a table whose scan takes long, a pause is cut to this or to the step's CPU time. Otherwise it
 /// would take hours to notice a change.
-const LONG_PAUSE: Duration = Duration::from_secs(1);
+const LONG_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Priority {

@@ -13,6 +13,10 @@ const RUN_OVERLAP_FACTOR: usize = 8;
 /// The log-likelihood ratio from which a subset is an outlier: about four standard deviations.
 pub(crate) const MIN_LOG_LIKELIHOOD_RATIO: f64 = 8.0;
 
+/// An outlier needs a higher effort if this ratio also separates it from a group at the target. Otherwise
+/// a class of queries that is slightly above the target would raise and lower the effort by chance.
+const MIN_SHORTFALL_RATIO: f64 = 1.25;
+
 /// Misses come in clusters of one mean size, and the clusters follow a Poisson distribution.
 pub(crate) struct MissModel {
     query_count: usize,
@@ -34,6 +38,11 @@ impl MissModel {
     pub fn compute_log_likelihood_ratio(&self, query_count: usize, miss_sum: f64) -> f64 {
         let count_ratio = query_count as f64 / (self.query_count - query_count) as f64;
         let expected_sum = (self.miss_sum - miss_sum + self.cluster_size) * count_ratio;
+        self.compare_miss_sums(miss_sum, expected_sum)
+    }
+
+    /// Returns the log-likelihood ratio by which `miss_sum` exceeds `expected_sum`.
+    fn compare_miss_sums(&self, miss_sum: f64, expected_sum: f64) -> f64 {
         let deviance = miss_sum * (miss_sum / expected_sum).ln() - (miss_sum - expected_sum);
         match miss_sum > expected_sum {
             true => deviance / self.cluster_size,
@@ -42,13 +51,14 @@ impl MissModel {
     }
 }
 
-/// Lists the outliers among the runs of `measurements`. It compares their misses at `min_levels`, so
-/// a group remains one after it has raised the effort.
+/// Lists the outliers among the runs of `measurements` that fall short of `group_target`. It compares their
+/// misses at `min_levels`, so a group remains one after it has raised the effort.
 ///
 /// A miss of the widest traversal is left out, so that a few queries cannot make all searches exact.
 pub(crate) fn find_outlier_groups(
     mut measurements: Vec<Measurement>,
     min_levels: EffortLevels,
+    group_target: f64,
 ) -> Vec<Vec<Measurement>> {
     for Measurement { miss_counts, .. } in &mut measurements {
         let unavoidable_count = miss_counts[0][usize::from(WIDEST_LEVELS.beam)];
@@ -67,8 +77,12 @@ pub(crate) fn find_outlier_groups(
     let runs = [1, 2, 4].map(|factor| list_runs(factor * min_length));
     (runs.into_iter().flatten())
         .filter(|(rates, _)| {
-            model.compute_log_likelihood_ratio(rates.len(), rates.iter().sum())
-                >= MIN_LOG_LIKELIHOOD_RATIO
+            let (miss_sum, allowed_sum) = (
+                rates.iter().sum(),
+                (1.0 - group_target) * rates.len() as f64,
+            );
+            model.compute_log_likelihood_ratio(rates.len(), miss_sum) >= MIN_LOG_LIKELIHOOD_RATIO
+                && model.compare_miss_sums(miss_sum, allowed_sum) >= MIN_SHORTFALL_RATIO
         })
         .map(|(_, run)| run.to_vec())
         .collect()
@@ -91,7 +105,7 @@ mod tests {
                         measurement.miss_counts[0][0] = random.random_range(1..=max_miss_count);
                     }
                 }
-                !find_outlier_groups(measurements, EffortLevels::default()).is_empty()
+                !find_outlier_groups(measurements, EffortLevels::default(), 1.0).is_empty()
             };
             let window_count = (0..200).filter(has_group).count();
             assert!(window_count <= 10, "{window_count} of 200 windows");

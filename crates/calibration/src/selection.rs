@@ -1,7 +1,7 @@
 //! Selects the effort of one kind of search from the measurements of stored vectors and sampled queries.
 //!
 //! Invariant: any measurements can raise the effort. Only as many sampled queries as the current
-//! effort rests on can lower it.
+//! effort rests on can lower it. One that rests on none follows the stored vectors.
 
 use crate::far_queries::select_far_queries;
 use crate::groups::find_outlier_groups;
@@ -16,11 +16,16 @@ pub(crate) const START_LEVEL_MARGIN: u8 = 1;
 /// The levels added to it during a mass delete, whose repair lowers the recall of queries for the
 /// deleted topics to 0.94 at the least level.
 pub(crate) const MASS_DELETE_LEVEL_MARGIN: u8 = 3;
+/// The stored vectors that can lower an effort: a full window.
+const MIN_LOWERING_STORED_COUNT: usize = 512;
 /// Groups are runs of this many recent measurements, ordered by time and by distance.
 const GROUP_SIZES: [usize; 2] = [32, 128];
 /// Groups of stored vectors are judged this many levels higher. Hiding a vector's node also hides the
 /// paths through it, which costs about as much recall as one level.
 pub(crate) const HIDDEN_NODE_LEVEL_COST: u8 = 1;
+/// Once queries are measured, those groups may miss this many times as much. Otherwise the few most unusual
+/// documents of a large table would set the cost of all searches.
+const STORED_GROUP_MISS_FACTOR: f64 = 2.0;
 /// Standard errors by which a group may fall short at the current effort. There are about 100 groups,
 /// so some do by chance.
 const GROUP_TOLERANCE: f64 = 2.0;
@@ -45,7 +50,9 @@ impl Evidence<'_> {
     pub fn select_effort(mut self, current: Option<&KindEffort>) -> Option<KindEffort> {
         let mut effort = current.cloned().unwrap_or_default();
         let recent_count = self.queries.len().min(WINDOW_LENGTH);
-        let may_lower = recent_count >= MIN_MEASUREMENT_COUNT.max(effort.query_count.into())
+        let has_enough_queries = recent_count >= MIN_MEASUREMENT_COUNT;
+        let may_lower = has_enough_queries
+            && recent_count >= effort.query_count.into()
             && !self.precedes_mass_delete;
         effort.query_count = effort.query_count.max(recent_count as u16);
         self.update_local_efforts(&mut effort, may_lower);
@@ -69,30 +76,44 @@ impl Evidence<'_> {
             means.into_iter().flatten()
         };
         let min_levels = EffortLevels::from_target_recall(self.target_recall);
-        let outlier_groups = [queries.clone(), sort_by_distance(&queries)]
-            .map(|measurements| find_outlier_groups(measurements, min_levels))
-            .concat();
-        let orders = [(&stored[..], HIDDEN_NODE_LEVEL_COST), (recent_queries, 0)]
-            .map(|(by_time, cost)| [(by_time.to_vec(), cost), (sort_by_distance(by_time), cost)]);
         let group_target = compute_group_target(self.target_recall);
+        let stored_target = match has_enough_queries {
+            true => 1.0 - STORED_GROUP_MISS_FACTOR * (1.0 - group_target),
+            false => group_target,
+        };
+        let outlier_groups = [queries.clone(), sort_by_distance(&queries)]
+            .map(|measurements| find_outlier_groups(measurements, min_levels, group_target))
+            .concat();
+        let orders = [
+            (&stored[..], HIDDEN_NODE_LEVEL_COST, stored_target),
+            (recent_queries, 0, group_target),
+        ]
+        .map(|(by_time, cost, target)| {
+            [by_time.to_vec(), sort_by_distance(by_time)].map(|order| (order, cost, target))
+        });
         let is_sufficient = |levels: EffortLevels, margin: f64| {
-            let does_group_pass = |group: &[Measurement], levels, margin| {
-                RecallEstimate::from_measurements(group, levels)
-                    .reaches_target(group_target, margin)
+            let does_group_pass = |group: &[Measurement], levels, target, margin| {
+                RecallEstimate::from_measurements(group, levels).reaches_target(target, margin)
             };
-            let do_runs_pass = |(measurements, level_cost): &(Vec<Measurement>, u8)| {
-                let levels = levels.to_array().map(|level| level + level_cost);
-                let (levels, margin) = (EffortLevels::from_array(levels), margin - GROUP_TOLERANCE);
-                (GROUP_SIZES.iter())
-                    .flat_map(|&size| measurements.rchunks_exact(size))
-                    .all(|group| does_group_pass(group, levels, margin))
-            };
+            let do_runs_pass =
+                |(measurements, level_cost, target): &(Vec<Measurement>, u8, f64)| {
+                    let levels = levels.to_array().map(|level| level + level_cost);
+                    let (levels, margin) =
+                        (EffortLevels::from_array(levels), margin - GROUP_TOLERANCE);
+                    (GROUP_SIZES.iter())
+                        .flat_map(|&size| measurements.rchunks_exact(size))
+                        .all(|group| does_group_pass(group, levels, *target, margin))
+                };
             list_means(levels).all(|mean| mean.reaches_target(self.target_recall.into(), margin))
-                && (outlier_groups.iter()).all(|group| does_group_pass(group, levels, margin))
+                && (outlier_groups.iter())
+                    .all(|group| does_group_pass(group, levels, group_target, margin))
                 && orders.as_flattened().iter().all(do_runs_pass)
         };
         let mut floor = self.compute_floor(effort.query_count.into());
-        if !may_lower {
+        let follows_stored = effort.query_count == 0
+            && stored.len() >= MIN_LOWERING_STORED_COUNT
+            && !self.precedes_mass_delete;
+        if !may_lower && !follows_stored {
             floor = floor.raise_to(effort.levels);
         }
         effort.levels = adjust_levels(effort.levels, floor, is_sufficient);

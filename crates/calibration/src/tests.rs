@@ -106,6 +106,49 @@ fn lower_the_level_only_with_as_many_queries_as_it_rests_on() {
 }
 
 #[test]
+fn lower_a_level_that_only_earlier_stored_vectors_have_needed() {
+    let (easy, current) = (create_measurements(512, 0, 0.0), Some((10, 0)));
+    assert_eq!(select_level(current, &easy[..511], &[]), Some(10));
+    assert_eq!(
+        select_level(current, &easy, &[]),
+        Some(MIN_LEVEL + START_LEVEL_MARGIN)
+    );
+}
+
+#[test]
+fn prefer_easy_queries_to_a_few_unusual_stored_vectors() {
+    let easy = create_measurements(512, 0, 0.0);
+    let mut stored = easy.clone();
+    // The farthest sixteenth has recall 0.92.
+    for measurement in stored.iter_mut().step_by(16) {
+        *measurement = Measurement::without_misses(100, 1.0);
+        measurement.miss_counts[0][..10].fill(8);
+    }
+    assert_eq!(select_level(None, &stored, &[]), Some(9));
+    assert_eq!(select_level(Some((9, 0)), &stored, &easy), Some(MIN_LEVEL));
+}
+
+#[test]
+fn rarely_raise_the_level_for_a_class_that_is_slightly_above_the_target() {
+    let mut random = SmallRng::seed_from_u64(0);
+    let is_raised = |_: &u32| {
+        // A fifth of the queries, at the middle distances, have recall 0.965.
+        let mut queries = create_measurements(1024, 0, 0.0);
+        for query in &mut queries {
+            query.distance = random.random();
+            let is_hard = (0.4..0.6).contains(&query.distance);
+            let miss_count = (0..2)
+                .filter(|_| is_hard && random.random_bool(0.175))
+                .count();
+            query.miss_counts[0][..9].fill(miss_count as u8);
+        }
+        select_level(Some((MIN_LEVEL, 1024)), &[], &queries) != Some(MIN_LEVEL)
+    };
+    let window_count = (0..40).filter(is_raised).count();
+    assert!(window_count <= 4, "{window_count} of 40 windows");
+}
+
+#[test]
 fn raise_the_level_for_a_distant_or_recent_minority_that_the_mean_hides() {
     let easy = create_measurements(1000, 0, 0.0);
     let (mut with_distant, mut with_recent) = (easy.clone(), easy.clone());
