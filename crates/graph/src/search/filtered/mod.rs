@@ -15,6 +15,7 @@ pub(super) use cell_scan::CellScan;
 pub use cost::FilterSize;
 pub use traversal::TraversalLimits;
 
+use super::ranking::compare_neighbors;
 use super::task::SearchTask;
 use super::traversal::Ending;
 use super::{Neighbor, NodeFilter, SearchQuery, SearchScratch};
@@ -49,6 +50,7 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &'s mut SearchScratch,
     ) -> Option<&'s [Neighbor]> {
+        scratch.ranking.neighbors.clear();
         let mut can_rank_cells = true;
         let try_methods = |query: SearchQuery<'_>, scratch: &mut SearchScratch| {
             let plan = self.plan_filtered_search(query, size);
@@ -64,10 +66,17 @@ impl Graph {
         if self.search_until_trusted(query, match_count, vectors, scratch, try_methods) {
             return Some(&scratch.ranking.neighbors);
         }
-        match can_rank_cells && self.plan_filtered_search(query, size).scans_cells {
-            true => self.scan_cells(query, Some((source, size)), vectors, scratch),
-            false => None,
+        if !can_rank_cells || !self.plan_filtered_search(query, size).scans_cells {
+            return None;
         }
+        let earlier_hits = scratch.ranking.neighbors.clone();
+        let hits = self.scan_cells(query, Some((source, size)), vectors, scratch)?;
+        // A scan that has missed an earlier hit has missed others too.
+        let is_missed = |hit: &Neighbor| {
+            (hits.binary_search_by(|other| compare_neighbors(other, hit)))
+                .is_err_and(|rank| rank < query.result_count)
+        };
+        (!earlier_hits.iter().any(is_missed)).then_some(hits)
     }
 
     /// Like `search`, among the nodes that `filter` accepts. Returns `None` if the traversal exceeds `limits`.
