@@ -17,7 +17,7 @@ use vecgraft_memory::prefetch_to_second_level;
 
 /// A member is rejected if its short code is beyond the threshold by this many standard deviations of
 /// its error: in a search for the nearest nodes, and in a range.
-const NEAREST_MARGIN: f32 = 2.0;
+const NEAREST_MARGIN: f32 = 2.4;
 const RANGE_MARGIN: f32 = 2.8;
 /// The threshold exceeds the estimate for the last result by this many standard deviations of that
 /// estimate, and a range's radius by this many of the quantization noise.

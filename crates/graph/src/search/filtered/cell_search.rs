@@ -19,9 +19,9 @@ use vecgraft_model::cancellation::check_cancellation;
 
 /// Two rounds double the work.
 const ROUND_GROWTH: f64 = std::f64::consts::SQRT_2;
-/// For this many matches that a search reads from cells, it checks one of the nearest nodes that links
-/// have led to, and expands it if it matches. So links get little work if they rarely lead to matches.
-const MATCHES_PER_EXPANSION: usize = 384;
+/// A search checks this many times √(the matches that it has read from cells) of the nearest nodes that links
+/// have led to, and expands those that match. So links get little work if they rarely lead to matches.
+const EXPANSIONS_PER_ROOT: usize = 3;
 /// Among more matches than this, a doubling of the work finds a smaller part of the missing ones, so fewer
 /// candidates may be replaced: by the eighth root of the ratio.
 const REFERENCE_MATCH_COUNT: f32 = 500_000.0;
@@ -305,7 +305,7 @@ fn follow_links(scan: &mut CellScan, traversal: &mut Traversal, task: &mut CellT
         scan.nearest.iter().map(|one| one.get_node()),
     );
     traversal.add_seeds(task.probe, &Vec::from_iter(seeds));
-    traversal.beam.limits.max_expansion_count = scan.match_count / MATCHES_PER_EXPANSION;
+    traversal.beam.limits.max_expansion_count = EXPANSIONS_PER_ROOT * scan.match_count.isqrt();
     let filter = &mut SourceFilter(task.source);
     traversal.expand_nodes(task.probe, rows, filter, Routing::AcceptedNodes);
     let is_new =
