@@ -45,3 +45,8 @@ Its packets cost a replica about 2.3 of 8 cores, outside of the threads that hav
 A replica that waits for its holders is not busy, so in the case where the vectors add most capacity they still come at full speed.
 
 **Cost.** A replica that stays saturated takes longer: by extrapolation 30 minutes instead of 12 for 300M × 768 on 64 cores at 10 Gbit/s.
+
+## A complete member waited for the slowest
+
+It went on relaying for a tenth of its fetch, which was 2.3 s for the fastest of the four replicas, and would be 11 s at 300M. Only the last chunks need
+that, so it now waits for the time of 128 chunks: by calculation 0.9 s and 0.2 s.

@@ -4,7 +4,7 @@
 
 use crate::join::JoinedSwarm;
 use crate::member::Member;
-use crate::planning::RELAY_TIME_DIVISOR;
+use crate::planning::compute_relay_duration;
 use crate::planning::connection_budget::ConnectionBudget;
 use crate::planning::search_priority::SearchPriority;
 use crate::planning::sources::Demand;
@@ -168,7 +168,8 @@ impl Fetch {
 
     async fn relay_last_chunks(&self) {
         let (member, end_time) = (&self.member, Instant::now());
-        let deadline = end_time + (end_time - member.start_time) / RELAY_TIME_DIVISOR;
+        let deadline =
+            end_time + compute_relay_duration(end_time - member.start_time, member.chunk_ids.len());
         while Instant::now() < deadline && member.admission.lock().count_receivers() > 0 {
             tokio::time::sleep(TICK_INTERVAL).await;
         }

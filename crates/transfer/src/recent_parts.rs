@@ -52,3 +52,38 @@ impl RecentParts {
         let _parts = std::mem::take(&mut *self.parts.lock());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::Payload;
+    use vecgraft_store::PartBounds;
+
+    #[test]
+    fn keep_only_the_newest_parts_that_fit() {
+        let parts = RecentParts::new(25 * SNAPSHOT_DIVISOR);
+        let requests = [0, 1, 2].map(|stripe_index| PartRequest {
+            chunk_id: ChunkId::KeyRange {
+                stripe_index,
+                chunk_index: 0,
+            },
+            chunk_index: 0,
+            first_rank: KeyRank::default(),
+            needs_offer: false,
+            prefers_compression: false,
+        });
+        for (request, byte) in requests.iter().zip(0..) {
+            let header = ChunkHeader::Part {
+                bounds: PartBounds {
+                    upper_bound: 0,
+                    next_rank: None,
+                },
+                payload: Payload::describe_bytes(&[byte; 10]),
+                uncompressed_bytes: None,
+            };
+            parts.insert_part(request, header, &[byte; 10]);
+        }
+        let first_bytes = requests.map(|own| parts.find_part(&own).map(|(_, bytes)| bytes[0]));
+        assert_eq!(first_bytes, [None, Some(1), Some(2)]);
+    }
+}

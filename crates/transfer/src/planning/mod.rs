@@ -14,11 +14,20 @@ pub mod stream_priority;
 mod tests;
 
 use minicbor::{Decode, Encode};
+use std::time::Duration;
 
-/// A complete member relays until its receivers are complete too, but for at most the time of its
-/// fetch divided by this. It sends nothing while it redoes the log, so without that no member would
-/// pass on the swarm's last chunk.
-pub const RELAY_TIME_DIVISOR: u32 = 10;
+/// A chunk reaches a peer of every member before the donor has sent this many further ones.
+const PROPAGATION_CHUNK_COUNT: u32 = 128;
+/// On a fast link, polls and not bytes limit that propagation.
+const PROPAGATION_DELAY: Duration = Duration::from_millis(200);
+const RELAY_TIME_DIVISOR: u32 = 10;
+
+/// Returns the longest that a complete member relays for receivers that are not complete. It sends nothing
+/// while it redoes the log, so without that no member would pass on the swarm's last chunk.
+pub fn compute_relay_duration(fetch_duration: Duration, chunk_count: usize) -> Duration {
+    let propagation_duration = fetch_duration * PROPAGATION_CHUNK_COUNT / chunk_count.max(1) as u32;
+    (propagation_duration.max(PROPAGATION_DELAY)).min(fetch_duration / RELAY_TIME_DIVISOR)
+}
 
 pub type SwarmId = u64;
 /// Identifies a node among the sources of one member.

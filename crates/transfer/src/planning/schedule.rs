@@ -15,7 +15,7 @@
 //! It asks a relay for a random missing chunk that the relay holds, urgent ones first. Once every
 //! missing chunk is requested, an idle connection repeats a request that is overdue at another source.
 
-use super::{SourceIndex, SourceRole};
+use super::{PROPAGATION_CHUNK_COUNT, SourceIndex, SourceRole};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -24,8 +24,6 @@ use std::time::Instant;
 
 /// The offers that a member keeps from each donor: one for each request of a new connection.
 pub const OFFER_COUNT: usize = 2;
-/// A chunk reaches a peer of every member before the donor has offered this many further ones.
-const PROPAGATION_CHUNK_COUNT: u32 = 128;
 /// Members that look for lost chunks choose among this many, so that few choose the same.
 const LOST_CHUNK_SAMPLE_COUNT: usize = 64;
 /// A random chunk is one of this many. It far exceeds the chunks that are on their way to a member's peers.

@@ -6,7 +6,7 @@ use super::admission::{Admission, DONOR_RECEIVER_COUNT, Receiver};
 use super::member_list::MemberList;
 use super::schedule::{OFFER_COUNT, Schedule};
 use super::sources::{Demand, Donors, Sources};
-use super::{RELAY_TIME_DIVISOR, SourceIndex, SourceRole};
+use super::{SourceIndex, SourceRole, compute_relay_duration};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -137,7 +137,9 @@ impl Simulation {
             let node = &mut self.nodes[index];
             if member.schedule.is_complete() {
                 let end_tick = *node.completion_tick.get_or_insert(self.tick);
-                let relay_tick_count = (end_tick - member.start_tick) / RELAY_TIME_DIVISOR as usize;
+                let fetch_duration = TICK * (end_tick - member.start_tick) as u32;
+                let relay_duration = compute_relay_duration(fetch_duration, CHUNK_COUNT);
+                let relay_tick_count = (relay_duration.as_nanos() / TICK.as_nanos()) as usize;
                 (member.connections, member.dialed_indexes) = Default::default();
                 if node.admission.count_receivers() == 0 || self.tick >= end_tick + relay_tick_count
                 {

@@ -114,6 +114,18 @@ fn add_the_rates_of_slow_donors() {
     }
 }
 
+#[test]
+fn relay_after_a_long_fetch_only_for_the_time_of_its_last_chunks() {
+    for (fetch_ms, chunk_count, expected_ms) in [
+        (500, 2048, 50),
+        (32_000, 4096, 1000),
+        (100_000, 128_000, 200),
+    ] {
+        let duration = super::compute_relay_duration(Duration::from_millis(fetch_ms), chunk_count);
+        assert_eq!(duration.as_millis(), expected_ms);
+    }
+}
+
 fn request_all(schedule: &mut Schedule, source_index: usize, role: SourceRole) -> Vec<u32> {
     std::iter::from_fn(|| schedule.begin_request(source_index, role, Instant::now(), None))
         .collect()
