@@ -16,6 +16,7 @@ that rejects the region around the query, both grow linearly with the index.
 - A **cell search** reads the matches of the nearest cells, and follows the links among the nearest matches. It ends once the second half
   of its work has replaced at most 8% of its 280 candidates, or 12% of 1,360 for `k` = 100. Cells that say little about a query thus cost
   time and not recall. [Recall and cost of filtered searches](filtered-recall.md) has the measurements behind that rule.
+- [Short codes](short-codes.md) came later, and changed the figures of that rule.
 - **One cost model** (`graph/src/search/filtered/cost.rs`) prices a traversal, a cell search and a scan in measured codes.
 
 ## Measurements

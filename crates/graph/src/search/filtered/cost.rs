@@ -32,7 +32,7 @@ const REFERENCE_EFFORT: f64 = 64.0;
 const REFERENCE_RESULT_COUNT: f32 = 10.0;
 /// At that effort, it has converged once the second half of its work has replaced at most this fraction
 /// of its candidates. The results are then about three times as stable.
-const MAX_REPLACED_FRACTION: f64 = 0.12;
+const MAX_REPLACED_FRACTION: f64 = 0.08;
 /// The fraction grows with `result_count`, up to this multiple of the reference.
 const MAX_COUNT_RATIO: f32 = 10.0;
 
