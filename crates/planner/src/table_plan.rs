@@ -13,6 +13,7 @@ use vecgraft_model::{SlotIndex, TableId};
 use vecgraft_state::pending::{PendingRecords, PendingVectors};
 use vecgraft_state::record::TableChange;
 use vecgraft_state::table::Table;
+use vecgraft_threads::BusyCore;
 
 /// The results of the work that runs beside the plans.
 pub(crate) struct GraphInputs<'a> {
@@ -139,6 +140,7 @@ impl<'t> TablePlan<'t> {
             },
             pending: Some(self.pending.get_graph_deltas(self.table.id)),
             defers_jobs: inputs.job_pool.is_some(),
+            lacks_cores: inputs.job_pool.is_some() && BusyCore::do_writes_lack_cores(),
             deletes: &self.releases,
             deadline,
         };

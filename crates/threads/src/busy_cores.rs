@@ -10,6 +10,7 @@ use std::time::Duration;
 /// A search that must yield waits this long after each slice, so it keeps about a tenth of its core.
 pub const WRITE_PAUSE: Duration = Duration::from_millis(1);
 
+static CORE_COUNT: LazyLock<usize> = LazyLock::new(crate::get_core_count);
 static WRITE_CORE_COUNT: AtomicUsize = AtomicUsize::new(0);
 static SEARCH_CORE_COUNT: AtomicUsize = AtomicUsize::new(0);
 
@@ -21,6 +22,11 @@ impl BusyCore {
     pub fn count_for_writes() -> Self {
         WRITE_CORE_COUNT.fetch_add(1, Relaxed);
         Self(&WRITE_CORE_COUNT)
+    }
+
+    /// Returns whether more threads work for writes than the process has cores.
+    pub fn do_writes_lack_cores() -> bool {
+        WRITE_CORE_COUNT.load(Relaxed) > *CORE_COUNT
     }
 
     /// For one slice of a search. Without writes it changes no shared memory.
@@ -42,7 +48,6 @@ impl Drop for BusyCore {
 /// Returns whether one more running search would take a core from writes.
 #[inline]
 pub fn must_yield_to_writes() -> bool {
-    static CORE_COUNT: LazyLock<usize> = LazyLock::new(crate::get_core_count);
     let write_core_count = WRITE_CORE_COUNT.load(Relaxed);
     write_core_count > 0 && write_core_count + SEARCH_CORE_COUNT.load(Relaxed) >= *CORE_COUNT
 }

@@ -45,6 +45,7 @@ pub struct GraphBatch<'a> {
     /// Whether no stored node stays live. All used slots are then freed at once.
     pub is_reset: bool,
     pub defers_jobs: bool,
+    pub lacks_cores: bool,
     pub deadline: Deadline,
     /// In the order of `inserts`.
     pub points: NewPoints,
@@ -102,6 +103,7 @@ impl<'a> GraphBatch<'a> {
             is_reset: deleted_nodes.len() == view.header.counts.live_count as usize,
             deleted_nodes,
             defers_jobs: request.defers_jobs,
+            lacks_cores: request.lacks_cores,
             deadline: request.deadline,
             points: NewPoints::default(),
         };

@@ -121,10 +121,10 @@ impl CandidateFinder {
         let applied_view = (!batch.base.pending.is_empty()).then(|| graph.view.load_full());
         let view = applied_view.as_deref().unwrap_or(batch.view);
         let (rows, config) = (graph.read_rows(None), &graph.config);
-        // A stored node has its links as further candidates.
+        // A stored node must find better neighbors than those it has: see `journal/write-cpu.md`.
         let limits = BeamLimits::from_width(match node.insert_index {
             Some(_) => config.insert_beam_width,
-            None => config.insert_beam_width * 2 / 3,
+            None => config.insert_beam_width * 4 / 3,
         });
         let (entry_points, long_points) = match batch.is_reset {
             true => Default::default(),

@@ -85,6 +85,8 @@ pub struct PlanRequest<'a> {
     pub pending: Option<&'a PendingDeltas>,
     /// Whether the caller runs the jobs of `take_background_jobs`, so that the plan need not.
     pub defers_jobs: bool,
+    /// Whether writes occupy all cores, so that the sweep should pause while few nodes are dead.
+    pub lacks_cores: bool,
     pub training: Training<'a>,
     /// Shortens the repairs and audits that the plan runs itself.
     pub deadline: Deadline,

@@ -2,6 +2,9 @@
 //!
 //! A sweep begins when a fixed fraction of the nodes is dead, and each delete advances it by a fixed
 //! number of rows. So the cost per delete and the fraction of dead slots do not depend on the size.
+//!
+//! A sweep pauses while writes need all cores, for as many deletes as 1.5 to 3.7% of the nodes. That is
+//! 30 s or more at 20M nodes and 15,000 writes/s, in which a burst or a slow host delays no write.
 
 use super::audit::Finding;
 use super::batch::GraphBatch;
@@ -31,6 +34,8 @@ const IDLE_RELEASE_COUNT: usize = 2048;
 const JOB_ROW_COUNTS: [usize; 2] = [64, 8];
 /// A plan takes at most this many rows, and twice those that it pays for, which bounds its duration.
 const MAX_OVERDUE_ROW_COUNT: usize = 1024;
+/// A sweep can pause up to one dead node per this many live ones. It then ends before it is overdue.
+const MIN_PAUSE_LIVE_NODES_PER_DEAD_NODE: u32 = 16;
 /// Above one dead node per this many live ones, a plan that replaces vectors runs its jobs itself.
 const MIN_LIVE_NODES_PER_DEAD_NODE: u32 = 10;
 /// It may then take this long for each insert, whatever the other graphs have taken.
@@ -68,8 +73,11 @@ pub fn plan_sweep_step(batch: &GraphBatch<'_>, queues: &mut Queues) -> SweepStep
             let is_overdue = !batch.inserts.is_empty()
                 && !batch.deleted_nodes.is_empty()
                 && counts.dead_count > counts.live_count / MIN_LIVE_NODES_PER_DEAD_NODE;
+            let is_paused = batch.lacks_cores
+                && counts.dead_count <= counts.live_count / MIN_PAUSE_LIVE_NODES_PER_DEAD_NODE;
+            let paid_row_count = if is_paused { base_row_count } else { row_count };
             let pace = Pace {
-                job_count: row_count as f32 / job_row_count as f32,
+                job_count: paid_row_count as f32 / job_row_count as f32,
                 max_taken_count: (2 * row_count + MAX_OVERDUE_ROW_COUNT) / job_row_count,
                 deadline: match is_overdue {
                     true => Some(
