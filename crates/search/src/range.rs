@@ -145,7 +145,11 @@ impl Search<'_> {
                 checks_hits: false,
                 ..query
             };
-            let is_scan_costlier = |count| query.compute_traversal_budget(count, 0).is_some();
+            let is_scan_costlier = |count| {
+                query
+                    .compute_traversal_budget(count, live_count, 0)
+                    .is_some()
+            };
             if !candidates.check_count(self, live_count, is_scan_costlier)? {
                 break;
             }

@@ -1,7 +1,8 @@
-//! The cost model of filtered searches. Its unit is the time in which a scan lists and measures one match.
+//! The cost model of filtered searches. Its unit is the time in which a scan lists and measures one match
+//! whose code has one cache line.
 //!
 //! Invariant: every figure depends only on the query and on replicated state, and uses only operations
-//! that round alike on all platforms. `journal/cells.md` has the measurements.
+//! that round alike on all platforms. `journal/filter-matches.md` has the measurements.
 
 use super::TraversalLimits;
 use crate::Graph;
@@ -9,20 +10,25 @@ use crate::cells::members::PAGE_ENTRY_COUNT;
 use crate::search::SearchQuery;
 use crate::search::budget::compute_power;
 
-/// A distance in a traversal, and the fraction that each check of a filter adds to it.
-const TRAVERSAL_DISTANCE_COST: f64 = 3.5;
+/// Each further cache line of a code. It includes the second passes, which are frequent in many dimensions.
+const CODE_LINE_COST: f64 = 1.0;
+/// A distance in a traversal costs this multiple of the eighth root of the node count, because ever more of its
+/// reads miss the caches: 2.4 at 300,000 and 4 at 19M. Each check of a filter adds the fraction.
+const TRAVERSAL_COST_PER_ROOT: f64 = 0.5;
 const CHECK_COST_FRACTION: f64 = 0.05;
 /// Distances that an unfiltered traversal computes per unit of beam width, with and without a distance margin.
 const DISTANCES_PER_WIDTH: [f64; 2] = [100.0, 50.0];
 /// An entry of the filter index that is read to list the matches.
 const LISTED_ENTRY_COST: f64 = 0.08;
 /// A cell search lists each page of a cell, and tests it against the sketches of each checked field.
-const PAGE_COST: f64 = 1.0;
-const SKETCH_PAGE_COST: f64 = 0.7;
-/// A selected node costs it the first figure in a full page. Short codes need this many nodes in a page, and
-/// without them it costs the second.
-const SELECTED_NODE_COSTS: [f64; 2] = [0.25, 2.0];
-const MIN_SHORT_CODE_COUNT: f64 = 4.0;
+const PAGE_COST: f64 = 0.7;
+const SKETCH_PAGE_COST: f64 = 0.5;
+/// A selected node costs it the first multiple of a scanned one in a full page. Short codes need this many
+/// nodes in a page, and without them it costs the second.
+const SELECTED_NODE_COSTS: [f64; 2] = [0.6, 1.5];
+const MIN_SHORT_CODE_COUNT: f64 = 5.0;
+/// It verifies and merges several nodes for each candidate that it keeps.
+const CANDIDATE_COST: f64 = 25.0;
 
 /// At the reference effort, a cell search typically reads this many times √matches. Its first test of
 /// convergence follows the second multiple.
@@ -69,11 +75,17 @@ impl FilterSize {
 }
 
 impl SearchQuery<'_> {
-    /// Returns the distances of a traversal that cost as much as a scan of `code_count` codes, or `None`
-    /// if a traversal needs more even where its filter, which has `check_count` checks, accepts all nodes.
-    pub fn compute_traversal_budget(&self, code_count: f64, check_count: usize) -> Option<usize> {
-        let distance_cost =
-            TRAVERSAL_DISTANCE_COST * (1.0 + CHECK_COST_FRACTION * check_count as f64);
+    /// Returns the distances of a traversal among `live_count` nodes that cost as much as a scan of `code_count`
+    /// codes, or `None` if it needs more even where its filter, which has `check_count` checks, accepts all nodes.
+    pub fn compute_traversal_budget(
+        &self,
+        code_count: f64,
+        live_count: u32,
+        check_count: usize,
+    ) -> Option<usize> {
+        let distance_cost = TRAVERSAL_COST_PER_ROOT
+            * f64::from(compute_power(live_count as f32, 8))
+            * (1.0 + CHECK_COST_FRACTION * check_count as f64);
         let min_count = self.get_beam_width() as f64
             * DISTANCES_PER_WIDTH[usize::from(self.distance_margin == 0.0)];
         Some(code_count / distance_cost)
@@ -113,16 +125,20 @@ impl Graph {
     ) -> FilteredPlan {
         let view = self.read_view(query.pinned);
         let cell_count = view.cells.centroids.get_cell_count();
-        let scan_cost = size.match_count + size.estimate_listing_cost();
+        let line_count = (view.codes.as_ref()).map_or(1, |codes| codes.quantizer.get_line_count());
+        let code_cost = 1.0 + CODE_LINE_COST * (line_count - 1) as f64;
+        let scan_cost = code_cost * size.match_count + size.estimate_listing_cost();
         let live_count = f64::from(view.header.counts.live_count);
         let page_count = live_count / PAGE_ENTRY_COUNT as f64;
         let node_cost = (MIN_SHORT_CODE_COUNT * page_count / size.selected_count)
             .clamp(SELECTED_NODE_COSTS[0], SELECTED_NODE_COSTS[1]);
         let page_cost = PAGE_COST + SKETCH_PAGE_COST * size.check_count as f64;
-        let all_cells_cost = page_cost * page_count + node_cost * size.selected_count;
+        let all_cells_cost = page_cost * page_count + code_cost * node_cost * size.selected_count;
         let read_fraction =
             TYPICAL_MATCHES_PER_ROOT * query.compute_cell_work(size) / size.match_count;
-        let cell_cost = cell_count as f64 + all_cells_cost * read_fraction.min(1.0);
+        let fixed_cost =
+            code_cost * cell_count as f64 + CANDIDATE_COST * query.get_scan_width() as f64;
+        let cell_cost = fixed_cost + all_cells_cost * read_fraction.min(1.0);
         let has_cells = view.codes.is_some() && cell_count > 0;
         let uses_cells = has_cells && cell_cost < scan_cost;
         let cost = if uses_cells { cell_cost } else { scan_cost };
@@ -134,11 +150,12 @@ impl Graph {
             max_distance_count,
             max_result_rank: max_rank as usize,
         };
-        let budget = query.compute_traversal_budget(cost, size.check_count);
+        let budget =
+            query.compute_traversal_budget(cost, view.header.counts.live_count, size.check_count);
         FilteredPlan {
             traversal_limits: budget.map(create_limits),
             uses_cells,
-            scans_cells: has_cells && cell_count as f64 + all_cells_cost < scan_cost,
+            scans_cells: has_cells && fixed_cost + all_cells_cost < scan_cost,
         }
     }
 }
