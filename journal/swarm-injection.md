@@ -50,3 +50,18 @@ A replica that waits for its holders is not busy, so in the case where the vecto
 
 It went on relaying for a tenth of its fetch, which was 2.3 s for the fastest of the four replicas, and would be 11 s at 300M. Only the last chunks need
 that, so it now waits for the time of 128 chunks: by calculation 0.9 s and 0.2 s.
+
+## The replica's own work
+
+It is about 5 µs for each document, and its profile is flat: a fifth is the kernel's zeroing of the pages that the store keeps, and no function has over 11%. The two largest spots were misses of the TLB.
+
+| Change; samples of two syncs of 3M documents, of about 22,000 in all | Before | After |
+|---|---|---|
+| A term batch's tables get huge pages outside the budget, which the stripes use up on a machine of 32 GiB (`push_term`) | 1,495, 1,970 | 1,162, 1,251 |
+| A segment's list of documents is sorted in a loop of its own (`build_segment`) | 2,634, 3,067 | 2,470, 2,517 |
+
+Together that is about 4%. The total CPU time could not show it, because it varied by 15% on that machine. No other spot is worth over 2%: the term table's probes, the
+rows by length, the sort bounds and four passes over each document's fields. **What stands in the way** is that sum, and the barrier between the last document and the first filter index.
+
+A search on a replica without vectors costs no more than on a full one, within a noise of a factor of two: 1.4 and 3.5 ms against 1.8 and 2.5 ms at 3M documents under writes. No function for
+holders has over 0.5% of its samples. Its holder took 89 and 199 µs for 79 distances. A holder used to compute the SHA-256 of each vector whenever it was applying a record, and now checks a write counter of the slot.

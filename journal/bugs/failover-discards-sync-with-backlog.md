@@ -13,3 +13,6 @@ A restarted node keeps its log for 3 s, in which such nodes reconnect. A grace p
 The reply has a new optional field, so during an upgrade only voters of this release, under a primary of this release, keep the backlog.
 
 **Test.** `test_keep_a_backlog_beyond_the_log_retention_when_a_voter_fails` in `tests/test_sync_faults.py`.
+
+**With 9M changes.** Three voters with 60,000 documents and `--log-retention 64mb` took price writes, while a new replica had a link of 4 Mbit/s. At a backlog of 9.07M changes, about 1 GB, all voters
+wrote a checkpoint and the primary was killed. The link's limit was lifted 40 s later. The replica had fetched one snapshot, redid 9.9M changes, passed its verification and served after 11.6 s. That is one run, on four cores.

@@ -18,6 +18,7 @@ const QUERY_COUNT: usize = 41;
 const CHECKED_ROW_COUNT: usize = 20_000;
 
 /// The fields are named `0`, `1` (NUMERIC) and `2` (TAG).
+#[derive(Clone)]
 struct Document([String; 3]);
 
 impl DocumentFields for Document {

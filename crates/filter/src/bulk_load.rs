@@ -157,7 +157,7 @@ impl FieldBuilder {
 impl FilterIndex {
     /// Indexes `documents`, several times faster than one update at a time. Their rows lie in one
     /// segment, in any order. Pass the result to [`Self::insert_segment`].
-    pub fn build_segment<Document: DocumentFields>(
+    pub fn build_segment<Document: DocumentFields + Clone>(
         &self,
         segment_index: usize,
         mut documents: Vec<(u32, Document)>,
@@ -167,6 +167,8 @@ impl FilterIndex {
             |(row, _): &mut (u32, Document)| !members.insert_offset(*row % SEGMENT_ROW_COUNT);
         let contested_rows = (documents.extract_if(.., is_repeated).map(|(row, _)| row)).collect();
         let order = members.order_offsets(documents.iter().map(|(row, _)| row % SEGMENT_ROW_COUNT));
+        // The loop below evicts this list from the TLB, so it reads a sorted copy.
+        documents = Vec::from_iter(order.into_iter().map(|own| documents[own as usize].clone()));
         let options = &self.definition.options;
         let stop_words = StopWords::from_options(options);
         let create_builder = |(field_index, definition)| {
@@ -180,19 +182,10 @@ impl FilterIndex {
             Box::<BlockBounds>::default(),
         );
         let mut values = vec![None; definitions.len()];
-        for (rank, &index) in order.iter().enumerate() {
-            let find_later = |distance| {
-                order
-                    .get(rank + distance)
-                    .map(|&index| &documents[index as usize])
-            };
-            if let Some(entry) = find_later(2 * PREFETCH_DISTANCE) {
-                vecgraft_memory::prefetch_cache_line(std::ptr::from_ref(entry).cast());
-            }
-            if let Some((_, document)) = find_later(PREFETCH_DISTANCE) {
+        for (rank, (row, document)) in documents.iter().enumerate() {
+            if let Some((_, document)) = documents.get(rank + PREFETCH_DISTANCE) {
                 document.prefetch_fields();
             }
-            let (row, document) = &documents[index as usize];
             document.read_values(definitions, &mut values);
             for ((builder, definition), &value) in builders.iter_mut().zip(definitions).zip(&values)
             {
@@ -207,7 +200,7 @@ impl FilterIndex {
                 key_bounds.edit_row(*row, prefix, true);
             }
         }
-        drop((documents, order));
+        drop(documents);
         builders.push(FieldBuilder::Numeric(expiries, expiring_offsets));
         let first_row = *get_segment_rows(segment_index).start();
         let fields = (builders.into_iter())

@@ -65,6 +65,7 @@ pub trait DocumentFields {
 }
 
 /// Stands for a document without an expiry time, in an index whose only field is a required vector.
+#[derive(Clone)]
 pub struct VectorOnlyDocument;
 
 impl DocumentFields for VectorOnlyDocument {

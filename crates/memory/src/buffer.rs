@@ -42,9 +42,16 @@ impl<Element> Default for Buffer<Element> {
 }
 
 impl<Element: Pod> Buffer<Element> {
+    /// For a short-lived buffer that keeps its length. It gets huge pages without their budget, which
+    /// the stripes of a large store use up.
     pub fn from_zeros(length: usize) -> Self {
         let mut buffer = Self::default();
         buffer.grow_to(length);
+        if let Storage::Mapped { mapping, .. } = &buffer.storage
+            && length * size_of::<Element>() >= HUGE_PAGE_BYTES
+        {
+            let _ = mapping.advise(Advice::HugePage);
+        }
         buffer
     }
 
