@@ -23,7 +23,7 @@ const EXPANSIONS_PER_RANKED_VECTOR: usize = 4;
 const BASE_NODE_COUNT: f32 = 250_000.0;
 /// The hard distance margin for up to this many results, as a fraction of the distance margin.
 const BASE_RESULT_COUNT: f32 = 10.0;
-const HARD_DISTANCE_MARGIN_FRACTION: f32 = 0.92;
+const HARD_DISTANCE_MARGIN_FRACTION: f32 = 0.98;
 
 /// Returns `base` to the power of `numerator` / 64, for a `numerator` below 64. Unlike `powf`, square
 /// roots give the same bits on every platform.
@@ -172,7 +172,7 @@ mod tests {
 
     #[test]
     fn lower_the_hard_distance_margin_less_than_the_distance_margin_for_more_results() {
-        for (result_count, expected) in [(10, [0.26, 0.239]), (100, [0.131, 0.179])] {
+        for (result_count, expected) in [(10, [0.26, 0.255]), (100, [0.131, 0.191])] {
             let query = QUERY.scale_to_count(result_count);
             let distance_margins = [query.distance_margin, query.get_hard_distance_margin()];
             assert_eq!(

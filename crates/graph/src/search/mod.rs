@@ -160,6 +160,8 @@ pub struct SearchScratch {
     trust_buffers: TrustBuffers,
     is_exact: bool,
     is_exhausted: bool,
+    /// Whether the exact distances have refuted the selection of the last first stage.
+    are_codes_refuted: bool,
     /// The part of the next `take_work` that the other fields do not count. A caller adds its own.
     pub work: SearchWork,
 }

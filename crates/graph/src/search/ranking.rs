@@ -5,9 +5,9 @@
 //! them. Margins are in standard deviations of a candidate's predicted distance;
 //! `journal/code-error-bounds.md` has the measurements behind them.
 
+use super::Neighbor;
 use super::beam::Candidate;
 use super::probe::{CodeProbe, ExactProbe, Probe};
-use super::{Neighbor, SearchQuery};
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use vecgraft_distance::DistancePredictions;
@@ -145,20 +145,8 @@ impl Ranking {
         2 * beyond_count > tail_length
     }
 
-    /// Like `select_candidates` for the candidates of a traversal, within the vector budget of `query`.
-    /// `is_complete` states that no other node can be a result. Returns `false` if a longer list would help.
-    pub(crate) fn select_traversed(
-        &mut self,
-        candidates: &[Candidate],
-        is_complete: bool,
-        query: SearchQuery<'_>,
-        probe: &CodeProbe<'_>,
-    ) -> bool {
-        let limits = (query.get_ranking_margin(), query.get_vector_budget());
-        self.select_within_limits(candidates, is_complete, query.result_count, limits, probe)
-    }
-
-    /// Like `select_traversed`, with the given margin and at most `max_count` selected nodes.
+    /// Like `select_candidates`, with at most `max_count` selected nodes. `is_complete` states that no other
+    /// node can be a result. Returns `false` if a longer list would help.
     pub(super) fn select_within_limits(
         &mut self,
         candidates: &[Candidate],

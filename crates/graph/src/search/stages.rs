@@ -17,7 +17,9 @@ use super::ranking::compare_neighbors;
 use super::refining_probe::RefiningProbe;
 use super::task::{Results, SearchTask};
 use super::traversal::{Ending, Routing, Traversal};
-use super::{CONVERGENCE_FACTOR, Neighbor, Ranking, SearchMethod, SearchQuery, SearchScratch};
+use super::{
+    CONVERGENCE_FACTOR, MAX_MARGIN, Neighbor, Ranking, SearchMethod, SearchQuery, SearchScratch,
+};
 use crate::norm_bands::BAND_SAMPLE_COUNT;
 use crate::{Graph, VectorSource};
 
@@ -29,7 +31,9 @@ const MAX_UNCOVERED_FRACTION: f32 = 0.08;
 /// The beam of an escalation is wider by this factor, because links can fit its query as badly as codes.
 const ESCALATION_WIDTH_FACTOR: usize = 4;
 /// A traversal is hard if it has not converged after this multiple of its beam width.
-const HARD_WIDTH_FACTOR: usize = 6;
+const HARD_WIDTH_FACTOR: usize = 5;
+/// Its candidates are dense, so their re-ranking margin is larger by this many standard deviations.
+const HARD_RANKING_MARGIN: f32 = 0.7;
 /// A scan may miss one in this many results that a traversal has found.
 const RESULTS_PER_SCAN_MISS: usize = 10;
 
@@ -104,7 +108,10 @@ impl Graph {
             let missed_count = results.neighbors.iter().filter(is_missed).count();
             missed_count <= task.query.result_count / RESULTS_PER_SCAN_MISS
         };
-        let is_ranked = (self.scan_cells(task.query, None, vectors, scratch)).is_some();
+        // Among dense candidates a scan often cannot confirm its ranking, although the codes suit the query.
+        let do_codes_suit = !scratch.are_codes_refuted;
+        let is_ranked = (self.scan_cells(task.query, None, vectors, scratch)).is_some()
+            || do_codes_suit && scratch.ranking.neighbors.len() == task.query.result_count;
         if merge_results(scratch) && is_ranked {
             return;
         }
@@ -163,6 +170,7 @@ impl SearchScratch {
                 (task.judge_convergence(&self.traversal), true)
             }
         };
+        self.are_codes_refuted = !is_confirmed;
         match ending == Ending::Converged && is_confirmed || vectors.has_failed() {
             true => Ok(()),
             false => Err(ending),
@@ -181,8 +189,16 @@ impl SearchScratch {
             let beam = &mut traversal.beam;
             let candidates = beam.get_candidates();
             let width = (2 * candidates.len()).min(beam.limits.max_width);
-            if ranking.select_traversed(candidates, beam.is_complete(), task.query, probe)
-                || ending == Ending::Exhausted
+            let is_hard = traversal.expanded_nodes.len() > task.count_easy_expansions();
+            let margin = task.query.get_ranking_margin() + f32::from(is_hard) * HARD_RANKING_MARGIN;
+            let limits = (margin.min(MAX_MARGIN), task.query.get_vector_budget());
+            if ranking.select_within_limits(
+                candidates,
+                beam.is_complete(),
+                task.query.result_count,
+                limits,
+                probe,
+            ) || ending == Ending::Exhausted
                 || width <= beam.limits.width
             {
                 // Nodes with large residuals attract a query that the basis misses, and fill its beam.
@@ -335,6 +351,10 @@ impl SearchTask<'_> {
         })
     }
 
+    fn count_easy_expansions(&self) -> usize {
+        (self.query.get_beam_width()).saturating_mul(HARD_WIDTH_FACTOR)
+    }
+
     fn expand_nodes(&self, traversal: &mut Traversal, probe: &mut impl Probe) -> Ending {
         traversal.expand_nodes(probe, self.rows, &mut { *self }, Routing::AllNodes)
     }
@@ -419,8 +439,7 @@ impl SearchTask<'_> {
         if self.filter.is_some() {
             return self.expand_to_matches(traversal, probe, budget);
         }
-        let easy_count = (self.query.get_beam_width()).saturating_mul(HARD_WIDTH_FACTOR);
-        traversal.beam.limits.max_expansion_count = easy_count.min(budget);
+        traversal.beam.limits.max_expansion_count = self.count_easy_expansions().min(budget);
         if self.expand_nodes(traversal, probe) == Ending::Converged {
             traversal.beam.limits.max_expansion_count = budget;
             return Ending::Converged;
