@@ -5,9 +5,9 @@ use crate::plan::VectorClause;
 use crate::resolve::Proposal;
 use crate::source::ClauseSource;
 use crate::{Hit, Interruption, Search, SearchContext};
-use vecgraft_graph::{Graph, Neighbor, SearchQuery, add_boundary_count};
+use vecgraft_graph::{Graph, Neighbor, SearchMethod, SearchQuery, add_boundary_count};
 use vecgraft_model::{Filter, KnnClause};
-use vecgraft_state::effort::{SearchKind, plan_traversal};
+use vecgraft_state::effort::{EXACT_LEVEL, SearchKind, plan_traversal};
 
 /// Above this many slots per live node, listing the documents is cheaper than reading all labels.
 const MAX_SCANNED_SLOTS_PER_NODE: u32 = 32;
@@ -81,11 +81,15 @@ impl Search<'_> {
             plan_query(levels),
             std::mem::take(&mut self.context.neighbors),
         );
+        let earlier_method = self.context.graph_scratch.work.method.take();
         self.replace_neighbors(query, &mut neighbors)?;
+        let method = &mut self.context.graph_scratch.work.method;
+        let has_scanned = *method >= Some(SearchMethod::CodeScan);
+        *method = earlier_method.max(*method);
         let is_calibrated = knn.ef_runtime.is_none() && self.context.fixed_levels.is_none();
         if let Some(levels) = levels.filter(|_| is_calibrated && query.approximation.is_some()) {
             let far_levels = levels.raise_to(clause.effort_model.find_far_levels(kind, &neighbors));
-            if far_levels != levels {
+            if far_levels != levels && (!has_scanned || far_levels.beam == EXACT_LEVEL) {
                 self.replace_neighbors(plan_query(Some(far_levels)), &mut neighbors)?;
             }
             self.add_missed_nodes(query, &mut neighbors)?;

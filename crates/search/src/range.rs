@@ -12,7 +12,7 @@ use hashbrown::HashMap;
 use roaring::RoaringBitmap;
 use vecgraft_distance::compute_max_distance;
 use vecgraft_filter::RangeClause;
-use vecgraft_graph::{Escalation, Graph, Neighbor, SearchQuery};
+use vecgraft_graph::{Escalation, Graph, Neighbor, SearchGoal, SearchQuery};
 use vecgraft_model::{CommandError, Filter, TableId};
 use vecgraft_state::effort::{EffortLevels, MEASURED_NEIGHBOR_COUNTS, SearchKind, plan_traversal};
 use vecgraft_state::keyspace::DocumentId;
@@ -160,8 +160,13 @@ impl Search<'_> {
             // A search that its budget has ended can miss far more than 1% of the matches.
             let needs_scan = is_complete
                 && (scratch.get_costs().is_exhausted
-                    || graph.judge_hits(query, &found, Some(max_distance), &source, scratch)
-                        >= Escalation::WideSearch);
+                    || graph.judge_hits(
+                        query,
+                        &found,
+                        SearchGoal::Range(max_distance),
+                        &source,
+                        scratch,
+                    ) >= Escalation::WideSearch);
             source.check_reads()?;
             if needs_scan {
                 let is_dense = |count| count * CELL_SCAN_FACTOR > f64::from(live_count);

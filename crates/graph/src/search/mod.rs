@@ -28,7 +28,7 @@ pub use filtered::{FilterSize, MatchSource, TraversalLimits};
 pub use ranking::Ranking;
 pub(crate) use ranking::approximate_normal_tail;
 pub(crate) use row_reader::RowReader;
-pub use trust::Escalation;
+pub use trust::{Escalation, SearchGoal};
 pub use work::{SearchMethod, SearchWork};
 
 use crate::graph::View;

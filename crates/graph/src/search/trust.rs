@@ -15,6 +15,7 @@ use super::cell_seeds::NearCell;
 use super::link_probe::{LinkLists, LinkProbe};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::{Neighbor, RowReader, SearchMethod, SearchQuery, SearchScratch};
+use crate::cells::centroids::Centroids;
 use crate::config::MAX_ROW_WIDTH;
 use crate::graph::View;
 use crate::{Graph, VectorSource};
@@ -55,6 +56,11 @@ const MAX_EXCESS_PRODUCTS: [f32; 2] = [2.0, 0.9];
 /// Without cells it is foreign if its hits are as near as chance, or if their links are this many times
 /// shorter than the way to them.
 const MAX_LINK_MULTIPLE: f32 = 2.6;
+/// Beyond its own cluster, a query's rare directions decide its hits. It may have some if its nearest
+/// centroid is beyond the first relative distance. It has left that cluster if the hits are beyond the
+/// second, and `MIN_GAP_MULTIPLE` times as far as the centroid.
+const MIN_UNUSUAL_DISTANCES: [f32; 2] = [0.18, 0.5];
+const MIN_GAP_MULTIPLE: f32 = 1.9;
 /// A range must find 99% of its matches, which links do only within this relative distance.
 const MAX_RANGE_DISTANCE: f32 = 0.48;
 /// The factors of a widened search: on its beam width and budgets, and on its distance margin.
@@ -71,6 +77,16 @@ pub enum Escalation {
     CheapScan,
     WideSearch,
     Scan,
+}
+
+/// What a search has looked for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum SearchGoal {
+    Nearest,
+    /// The nearest matches of a filter that accepts most nodes, but none near the query.
+    OtherClusters,
+    /// All nodes within this radius.
+    Range(f32),
 }
 
 /// The scratch memory of `Graph::judge_hits`.
@@ -241,6 +257,18 @@ impl Observation {
             false => Some(false),
         }
     }
+
+    /// Returns whether the query is far from its nearest centroid, and far more so from its hits.
+    fn is_query_unusual(&self, probe: CodeProbe<'_>, centroids: &Centroids) -> bool {
+        let is_far = |near: &NearCell| {
+            let [square, background_square] =
+                near.compute_squares(probe, centroids, self.background_distance);
+            (MIN_UNUSUAL_DISTANCES[0]..self.relative_distance / MIN_GAP_MULTIPLE)
+                .contains(&(square / background_square))
+        };
+        self.relative_distance > MIN_UNUSUAL_DISTANCES[1]
+            && (NearCell::list_nearest(probe, centroids, 1).first()).is_some_and(is_far)
+    }
 }
 
 impl SearchQuery<'_> {
@@ -270,21 +298,24 @@ impl Graph {
             let earlier_method = take(&mut scratch.work.method);
             let is_answered = search(query, scratch);
             let has_scanned = scratch.work.method >= Some(SearchMethod::CodeScan);
+            let is_cell_search = scratch.work.method == Some(SearchMethod::CellSearch);
+            let live_count = self.read_view(query.pinned).header.counts.live_count;
+            let goal = match is_cell_search && candidate_count > live_count as usize / 2 {
+                true => SearchGoal::OtherClusters,
+                false => SearchGoal::Nearest,
+            };
             let hits = take(&mut scratch.ranking.neighbors);
             let escalation = match is_answered {
                 false => Escalation::Scan,
                 true if has_scanned || !query.checks_hits || vectors.has_failed() => {
                     Escalation::None
                 }
-                true => self.judge_hits(query, &hits, None, vectors, scratch),
+                true => self.judge_hits(query, &hits, goal, vectors, scratch),
             };
             scratch.ranking.neighbors = hits;
             // Unlike the codes that a cell search reads, these counts are equal on all nodes.
             let measured_count = scratch.traversal.distance_count
-                + match scratch.work.method {
-                    Some(SearchMethod::CellSearch) => scratch.cell_scan.get_match_count(),
-                    _ => 0,
-                };
+                + usize::from(is_cell_search) * scratch.cell_scan.get_match_count();
             scratch.work.method = scratch.work.method.max(earlier_method);
             let is_scan_cheap = !is_wide && measured_count * WIDE_COST_FACTOR >= candidate_count;
             match escalation {
@@ -297,13 +328,12 @@ impl Graph {
         true
     }
 
-    /// Judges the sorted `hits` of the last search on `scratch`, which was for `query`. With a `radius`,
-    /// the search must have found all nodes within it.
+    /// Judges the sorted `hits` of the last search on `scratch`, which was for `query`.
     pub fn judge_hits(
         &self,
         query: SearchQuery<'_>,
         hits: &[Neighbor],
-        radius: Option<f32>,
+        goal: SearchGoal,
         vectors: &dyn VectorSource,
         scratch: &mut SearchScratch,
     ) -> Escalation {
@@ -319,6 +349,10 @@ impl Graph {
                 code_query,
             );
         }
+        let radius = match goal {
+            SearchGoal::Range(radius) => Some(radius),
+            _ => None,
+        };
         // In a range, those around the radius say most about the missing ones.
         let inner_count = radius.map_or(0, |radius| {
             hits.partition_point(|hit| hit.distance <= radius)
@@ -369,6 +403,9 @@ impl Graph {
             || isolations[ISOLATED_HIT_COUNT - 1] > MIN_ISOLATIONS[1]
             || isolations[0] > MIN_ISOLATIONS[2]
             || code_probe.is_some_and(are_scattered)
+            || goal == SearchGoal::OtherClusters
+                && code_probe
+                    .is_some_and(|probe| observation.is_query_unusual(probe, &view.cells.centroids))
             || (is_isolated || relative_distance > MIN_FAR_DISTANCE)
                 && (code_probe.and_then(is_foreign)).unwrap_or_else(is_foreign_without_cells)
         {

@@ -27,7 +27,7 @@ struct Catalog {
 }
 
 impl Catalog {
-    fn new() -> Self {
+    fn new(brand_count: usize) -> Self {
         let mut generator = Generator::new(DIMENSION as u32, 1);
         let mut generate_directions = |count| {
             let deviation = (DIMENSION as f32).sqrt().recip();
@@ -35,7 +35,7 @@ impl Catalog {
         };
         let (centers, brands) = (
             generate_directions(CATEGORY_COUNT),
-            generate_directions(BRAND_COUNT),
+            generate_directions(brand_count),
         );
         Self {
             generator,
@@ -48,7 +48,7 @@ impl Catalog {
     fn generate_product(&mut self, number: usize, brand_probability: f64) -> Vector {
         let attributes = &self.generator.generate_vectors(1)[0];
         let product = add_scaled(&self.centers[number % CATEGORY_COUNT], 0.06, attributes);
-        let brand = &self.brands[self.generator.rng.random_range(0..BRAND_COUNT)];
+        let brand = &self.brands[self.generator.rng.random_range(0..self.brands.len())];
         match self.generator.rng.random_bool(brand_probability) {
             true => add_scaled(&product, 0.9, brand),
             false => product,
@@ -117,7 +117,7 @@ fn measure_searches(
 
 fn check_catalog(metric: Metric, query_norm: f32) {
     let (mut catalog, table) = (
-        Catalog::new(),
+        Catalog::new(BRAND_COUNT),
         Table::new(create_options(DIMENSION as u32, metric)),
     );
     table.insert_vectors(&catalog.generate_products(NODE_COUNT, 0.1), 2000);
@@ -168,4 +168,19 @@ fn scan_for_the_products_of_a_brand_but_not_for_ordinary_queries() {
 #[test]
 fn judge_hits_under_an_inner_product_whatever_the_norm_of_the_query() {
     check_catalog(Metric::InnerProduct, 7.0);
+}
+
+/// No such query is an outlier, and a search that meets no product of its brand sees no isolated hit.
+#[test]
+fn scan_other_categories_if_every_product_has_a_brand() {
+    let mut catalog = Catalog::new(10 * BRAND_COUNT);
+    let table = Table::new(create_options(DIMENSION as u32, Metric::Cosine));
+    table.insert_vectors(&catalog.generate_products(NODE_COUNT, 1.0), 2000);
+    table.finish_pending_work();
+    let queries = catalog.generate_products(QUERY_COUNT, 1.0);
+    let (recall, scan_fraction) = measure_searches(&table, &queries, true, true);
+    assert!(
+        recall >= 0.97 && scan_fraction >= 0.8,
+        "recall is {recall}, and scan_fraction {scan_fraction}"
+    );
 }
