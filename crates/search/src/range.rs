@@ -155,18 +155,22 @@ impl Search<'_> {
             }
             let source = ClauseSource::new(self.store, self.undo, clause);
             let scratch = &mut self.context.graph_scratch;
-            let found = graph.search(query, &source, scratch).to_vec();
-            let is_complete = is_complete(&found, query.result_count);
+            let is_far = query.result_count == GRAPH_RESULT_COUNTS[0]
+                && graph.is_range_far(query, max_distance, &source, scratch);
+            let found = match is_far {
+                true => Vec::new(),
+                false => graph.search(query, &source, scratch).to_vec(),
+            };
+            let (is_complete, goal) = (
+                is_complete(&found, query.result_count),
+                SearchGoal::Range(max_distance),
+            );
             // A search that its budget has ended can miss far more than 1% of the matches.
-            let needs_scan = is_complete
-                && (scratch.get_costs().is_exhausted
-                    || graph.judge_hits(
-                        query,
-                        &found,
-                        SearchGoal::Range(max_distance),
-                        &source,
-                        scratch,
-                    ) >= Escalation::WideSearch);
+            let needs_scan = is_far
+                || is_complete
+                    && (scratch.get_costs().is_exhausted
+                        || graph.judge_hits(query, &found, goal, &source, scratch)
+                            >= Escalation::WideSearch);
             source.check_reads()?;
             if needs_scan {
                 let is_dense = |count| count * CELL_SCAN_FACTOR > f64::from(live_count);

@@ -18,7 +18,8 @@ use super::refining_probe::RefiningProbe;
 use super::task::{Results, SearchTask};
 use super::traversal::{Ending, Routing, Traversal};
 use super::{
-    CONVERGENCE_FACTOR, MAX_MARGIN, Neighbor, Ranking, SearchMethod, SearchQuery, SearchScratch,
+    CONVERGENCE_FACTOR, Escalation, MAX_MARGIN, Neighbor, Ranking, SearchGoal, SearchMethod,
+    SearchQuery, SearchScratch,
 };
 use crate::norm_bands::BAND_SAMPLE_COUNT;
 use crate::{Graph, VectorSource};
@@ -53,6 +54,16 @@ impl Graph {
             let task = &self.create_task(&view, bands.as_deref(), query.scale_to_index(live_count));
             self.prepare_query(&view, query.vector, self.config.metric, scratch);
             if let Err(ending) = scratch.run_first_stage(task, vectors) {
+                // The escalation is wasted if a scan of the cells follows it.
+                if query.checks_hits
+                    && view.cells.centroids.get_cell_count() > 0
+                    && let hits = scratch.ranking.neighbors.clone()
+                    && hits.len() == query.result_count
+                    && self.judge_hits(query, &hits, SearchGoal::Nearest, vectors, scratch)
+                        == Escalation::Scan
+                {
+                    return false;
+                }
                 scratch.is_exhausted =
                     scratch.run_escalation(task, Some(ending), vectors) == Ending::Exhausted;
                 scratch.work.is_exhausted |= scratch.is_exhausted;

@@ -140,7 +140,8 @@ fn observe_hits(
     (hits, distance): (&[Neighbor], f32),
     buffers: &mut TrustBuffers,
 ) -> Option<Observation> {
-    let least_distance = probe.find_least_distance(hits.first()?.node.0, &view.entry_points);
+    let seed = (hits.first().map(|hit| hit.node.0)).or(view.entry_points.first().copied())?;
+    let least_distance = probe.find_least_distance(seed, &view.entry_points);
     let (mut relative_distance, node_limit) = (0.0, probe.get_node_limit());
     for count in BACKGROUND_POINT_COUNTS {
         buffers.nodes.clear();
@@ -328,6 +329,19 @@ impl Graph {
         true
     }
 
+    /// Returns whether a range needs a scan whatever a traversal would find.
+    pub fn is_range_far(
+        &self,
+        query: SearchQuery<'_>,
+        radius: f32,
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+    ) -> bool {
+        let view = self.read_view(query.pinned);
+        self.prepare_query(&view, query.vector, self.config.metric, scratch);
+        self.judge_hits(query, &[], SearchGoal::Range(radius), vectors, scratch) == Escalation::Scan
+    }
+
     /// Judges the sorted `hits` of the last search on `scratch`, which was for `query`.
     pub fn judge_hits(
         &self,
@@ -395,6 +409,7 @@ impl Graph {
                 None => measure_link_multiple(exact_probe, rows, hits, lists),
             };
             !has_bands
+                && !hits.is_empty()
                 && (relative_distance > MIN_CHANCE_DISTANCE || measure_links() > MAX_LINK_MULTIPLE)
         };
         let is_foreign =
