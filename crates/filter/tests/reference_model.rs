@@ -9,7 +9,8 @@ use std::ops::{Bound, ControlFlow, Range, RangeBounds};
 use std::sync::Arc;
 use vecgraft_filter::{
     CompiledFilter, DefaultHoldPolicy, DocumentFields, EntryLayout, FilterIndex, IndexReader,
-    RowUpdate, SEGMENT_ROW_COUNT, SketchWriter, get_segment_index, update_filters,
+    PREFETCH_SEGMENT_COUNT, RowUpdate, SEGMENT_ROW_COUNT, SketchWriter, get_segment_index,
+    update_filters,
 };
 use vecgraft_model::{
     ElementType, FieldDefinition, FieldKind, Filter, IndexDefinition, Metric, TextForm,
@@ -258,6 +259,10 @@ fn check_filter(
     }
     assert_eq!(actual_matches, expected_matches, "{filter:?}");
     let mut listed_rows = Vec::new();
+    compiled.prefetch_segments(index, 0..PREFETCH_SEGMENT_COUNT);
+    [0, ROWS.start, ROWS.end, u32::MAX]
+        .into_iter()
+        .for_each(|row| compiled.prefetch_row(index, row));
     for segment_index in 0..index.get_segment_count() {
         compiled.append_matches(reader, segment_index, |row| row, &mut listed_rows);
     }
@@ -447,10 +452,19 @@ fn select_every_match_and_few_other_rows_by_sketches_while_values_drift() {
         let count_other_rows = |filter: &Filter| {
             let compiled = CompiledFilter::compile_filter(filter, &definition).unwrap();
             let mut masks = vec![u64::MAX; pages.len()];
-            (writer.get_sketches().convert_filter(&compiled)).select_entries(&pages, &mut masks);
+            let mut sketch_filter = writer.get_sketches().convert_filter(&compiled);
+            sketch_filter.select_entries(&pages, &mut masks);
+            // A later call may order the operands differently, and skip the summaries.
+            let mut later_masks = vec![u64::MAX; pages.len()];
+            sketch_filter.select_entries(&pages, &mut later_masks);
             let is_other_row = |&(&row, document): &(&u32, &Document)| {
                 let entry = ReversedLayout.find_entry(row).unwrap();
                 let is_selected = masks[entry / 64] >> (entry % 64) & 1 == 1;
+                assert_eq!(
+                    later_masks[entry / 64] >> (entry % 64) & 1 == 1,
+                    is_selected,
+                    "row {row} and {filter:?}"
+                );
                 let is_match = evaluate_directly(filter, &source, row, document);
                 assert!(is_selected || !is_match, "row {row} and {filter:?}");
                 is_selected != is_match
@@ -498,5 +512,56 @@ fn tell_apart_tags_that_share_a_fingerprint() {
         let mut matches = rows.clone();
         compiled.retain_matches(reader, &mut matches, |row| row);
         assert_eq!(matches, [row]);
+    }
+}
+
+#[test]
+fn intersect_the_ranges_of_two_fields() {
+    let mut random = StdRng::seed_from_u64(5);
+    let (mut definition, mut source) = (create_definition(), create_source());
+    definition.fields[2].kind = FieldKind::Numeric;
+    let mut index = FilterIndex::new(Arc::new(definition.clone()), None);
+    let mut numbers = BTreeMap::new();
+    for row in ROWS {
+        let pair = [(); 2].map(|()| random.random_range(0..1000));
+        let document = Document {
+            key: row.to_string(),
+            values: [None, Some(pair[0].to_string()), Some(pair[1].to_string())],
+            has_vector: true,
+        };
+        update_row(&mut index, row, None, Some(&document));
+        source.documents.insert(row, document);
+        numbers.insert(row, pair);
+    }
+    for _ in 0..200 {
+        let ranges = [(); 2].map(|()| {
+            let first = random.random_range(0..1000);
+            first..=first + random.random_range(0..400)
+        });
+        let operands =
+            (ATTRIBUTES[1..].iter().zip(&ranges)).map(|(&attribute, range)| Filter::Numeric {
+                attribute: attribute.into(),
+                lower: Bound::Included(f64::from(*range.start())),
+                upper: Bound::Included(f64::from(*range.end())),
+            });
+        let filter = Filter::And(operands.collect());
+        let compiled = CompiledFilter::compile_filter(&filter, &definition).unwrap();
+        let mut actual_rows = Vec::new();
+        for segment_index in 0..index.get_segment_count() {
+            compiled.append_matches(
+                &mut Reader(&index, &source),
+                segment_index,
+                |row| row,
+                &mut actual_rows,
+            );
+        }
+        let is_match = |row: &u32| {
+            (ranges.iter().zip(&numbers[row])).all(|(range, number)| range.contains(number))
+        };
+        assert_eq!(
+            actual_rows,
+            Vec::from_iter(ROWS.filter(is_match)),
+            "{ranges:?}"
+        );
     }
 }
