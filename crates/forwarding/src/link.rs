@@ -45,6 +45,7 @@ pub struct Target {
     pub utilization: f32,
     /// How long a search would wait there.
     pub queue_delay: Duration,
+    pub lag: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]

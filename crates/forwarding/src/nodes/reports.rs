@@ -70,6 +70,7 @@ impl NodeReport {
             thread_count: self.thread_count,
             utilization: self.utilization,
             queue_delay: self.queue_delay,
+            lag: Duration::from_millis(self.status.lag_ms),
         })
     }
 }

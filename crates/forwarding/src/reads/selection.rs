@@ -29,8 +29,8 @@ const MIN_LATENCY: Duration = Duration::from_micros(100);
 const REPORTED_WAIT_FACTOR: u32 = 2;
 /// A node that has reached no holder is the last choice for this long. Each try delays a read by seconds.
 const HOLDER_BACKOFF: Duration = Duration::from_secs(10);
-/// Counts as the wait of a read whose position a node has not reached in time.
-const MISSING_POSITION_WAIT: Duration = Duration::from_millis(500);
+/// For this long after a node has lacked a position, its lag counts as the wait for one.
+const LAG_PERIOD: Duration = Duration::from_secs(1);
 const SPARE_UTILIZATION: f32 = 0.9;
 const ROUND_TRIP_HALF_LIFE: Duration = Duration::from_millis(250);
 
@@ -102,6 +102,7 @@ pub(super) struct CostEstimator {
     /// When the last of those ended.
     round_trip_time: Instant,
     holder_retry_time: Option<Instant>,
+    lag_end_time: Option<Instant>,
 }
 
 /// Returns what is added to the cost of a read on a node with `role`.
@@ -141,6 +142,7 @@ impl CostEstimator {
             round_trip: CLOSE_TIMEOUT,
             round_trip_time: now,
             holder_retry_time: None,
+            lag_end_time: None,
         }
     }
 
@@ -205,7 +207,7 @@ impl CostEstimator {
 
     /// A node that gives up waiting would otherwise look faster than those with a queue, and get their reads first.
     pub fn record_missing_position(&mut self, now: Instant) {
-        (self.position_wait).add_sample(MISSING_POSITION_WAIT.as_secs_f32(), now);
+        self.lag_end_time = Some(now + LAG_PERIOD);
     }
 
     pub fn record_missing_holder(&mut self, now: Instant) {
@@ -234,8 +236,9 @@ impl CostEstimator {
             _ => (self.latency.get_seconds()).max((now - self.progress_time).as_secs_f32()),
         };
         let latency = latency.max(MIN_LATENCY.as_secs_f32());
+        let lag = self.target.lag * u32::from(Some(now) < self.lag_end_time);
         let position_wait = match self.may_lack_position(min_position) {
-            true => self.position_wait.apply_decay(now).get_seconds(),
+            true => (self.position_wait.apply_decay(now).get_seconds()).max(lag.as_secs_f32()),
             false => 0.0,
         };
         let queue_delay = self.estimate_queue_delay(now).as_secs_f32();
@@ -468,7 +471,7 @@ mod tests {
     }
 
     #[test]
-    fn prefer_a_node_with_a_queue_to_one_that_keeps_lacking_the_position() {
+    fn prefer_a_node_with_a_queue_to_one_that_lags() {
         let (now, wait) = (Instant::now(), Duration::from_millis(20));
         let [mut lagging, mut loaded] = [0, 9].map(|position| {
             let target = Target {
@@ -477,14 +480,15 @@ mod tests {
             };
             CostEstimator::new(target, now)
         });
-        for _ in 0..16 {
-            let batch = lagging.start_batch(1, Position(9), now);
-            lagging.finish_batch(batch, 0, wait, now);
-            lagging.record_missing_position(now);
-        }
+        let batch = lagging.start_batch(1, Position(9), now);
+        lagging.finish_batch(batch, 0, wait, now);
+        lagging.record_missing_position(now);
+        lagging.target.lag = Duration::from_secs(2);
         loaded.record_queue_delay(Duration::from_millis(100), now);
         let get_total = |node: &CostEstimator| node.estimate_cost(Position(9), now).total;
         assert!(get_total(&lagging) > get_total(&loaded));
+        lagging.target.lag = Duration::ZERO;
+        assert!(get_total(&lagging) < get_total(&loaded));
     }
 
     #[test]

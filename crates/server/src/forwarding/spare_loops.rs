@@ -13,10 +13,8 @@ use vecgraft_threads::{get_core_count, read_thread_cpu_time};
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The weight of a sample in the mean of the other threads' cores.
 const SAMPLE_WEIGHT: f32 = 0.2;
-/// The threads of a commit run in bursts, and wait for one another.
-const HEADROOM_FACTOR: f32 = 1.5;
-/// A reservation of this share of a core takes no event loop.
-const NEGLIGIBLE_CORE_SHARE: f32 = 0.1;
+/// A core of which less is left counts as used.
+const MIN_SPARE_CORE_SHARE: f32 = 0.25;
 
 /// Keeps `Forwarding::spare_loop_count` current. It never returns.
 pub async fn measure_spare_loops(server: Arc<Server>) {
@@ -61,8 +59,9 @@ async fn read_other_cpu_time(server: &Server) -> Duration {
     (process_time.unwrap_or_default()).saturating_sub(loop_time + server.read_pool.get_busy_time())
 }
 
+/// It needs no headroom, because searches pause during a burst of writes.
 fn count_spare_cores(core_count: usize, used_core_count: f32) -> usize {
-    (core_count as f32 + NEGLIGIBLE_CORE_SHARE - HEADROOM_FACTOR * used_core_count) as usize
+    (core_count as f32 - used_core_count - MIN_SPARE_CORE_SHARE).ceil() as usize
 }
 
 #[cfg(test)]
@@ -70,8 +69,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn leave_whole_cores_with_headroom_to_writes() {
-        let counts = [0.0, 0.05, 0.3, 2.0, 4.5, 7.0].map(|used| count_spare_cores(8, used));
-        assert_eq!(counts, [8, 8, 7, 5, 1, 0]);
+    fn offer_only_the_cores_that_writes_leave() {
+        let counts = [0.0, 0.6, 2.0, 4.8, 7.8, 9.0].map(|used| count_spare_cores(8, used));
+        assert_eq!(counts, [8, 8, 6, 3, 0, 0]);
     }
 }
