@@ -99,14 +99,20 @@ impl Graph {
         let lists = Vec::from_iter(lists.iter().map(Vec::as_slice));
         let (ranges, old_rows, digests): (Vec<_>, Vec<_>, Vec<_>) =
             map_node_ranges(&lists, read_range).into_iter().collect();
+        let members = self.get_cell_members();
+        let relocated_nodes = members.map_or_else(Vec::new, |own| own.take_relocated_nodes());
         match history_bytes.zip(old_rows.into_iter().collect()) {
-            Some((bytes, old_rows)) => self.append_step(&delta, old_rows, view.clone(), bytes),
+            Some((bytes, old_rows)) => {
+                self.append_step(&delta, old_rows, &relocated_nodes, view.clone(), bytes)
+            }
             None => self.end_history(),
         }
+        members.inspect(|members| members.relocate_nodes(&relocated_nodes));
         let ranges = ranges.into_par_iter().with_max_len(1);
         let nodes = Vec::from_par_iter(ranges.map(|edits| self.rows.apply_edits(edits.iter())));
         let nodes = &mut nodes.concat();
         self.finish_deltas(deltas, nodes, &view, recode_steps, vectors);
+        nodes.extend(relocated_nodes);
         let refreshed_cells = delta
             .cell_changes
             .centroids

@@ -42,7 +42,7 @@ struct Step {
     /// It omits the rows of free slots, which are empty and unreachable.
     old_links: OldLinks,
     old_states: Vec<(u32, u8)>,
-    /// The live nodes that it has moved or deleted, and their cells.
+    /// The live nodes that it has moved, relocated or deleted, and their cells.
     old_cells: Vec<(u32, CellId)>,
     /// The slots that later records can overwrite, and their codes under the preceding view.
     freed_nodes: Vec<u32>,
@@ -196,6 +196,7 @@ impl Graph {
         &self,
         delta: &Delta,
         ranges: Vec<OldRows>,
+        relocated_nodes: &[u32],
         next_view: Arc<View>,
         bytes: &HistoryBytes,
     ) {
@@ -218,6 +219,7 @@ impl Graph {
             });
         let moved_nodes = (delta.cell_changes.assignments.iter().map(|&(node, _)| node))
             .chain(old_states.iter().map(|&(node, _)| node))
+            .chain(relocated_nodes.iter().copied())
             .filter(|&node| self.rows.is_live(node) && self.get_cell_members().is_some());
         let old_cells = Vec::from_iter(moved_nodes.map(|node| (node, self.cells.get_cell(node))));
         let byte_count = size_of::<(GraphVersion, View)>()

@@ -4,7 +4,10 @@
 //! values by entry, and so test a whole page at once.
 //!
 //! Invariant: a node keeps its entry, and the entry's page stays in its cell's list, until a delta edits
-//! the node's state or cell. So a search without a lock finds every node that no later delta has edited.
+//! the node's state or cell, or relocates it (`compaction`). So a search without a lock finds every node
+//! that no later step lists as moved.
+
+mod compaction;
 
 use super::{CellId, OUTLIER_CELL, UNASSIGNED_CELL, compute_max_cell_size};
 use crate::Graph;
@@ -55,6 +58,8 @@ struct Allocation {
     cells: Vec<CellState>,
     /// The cells whose centroids are outdated.
     due_cells: BTreeSet<CellId>,
+    /// Includes the cells that have too many pages.
+    sparse_cells: BTreeSet<CellId>,
     /// The nodes that have got an entry since the last `take_assigned_nodes`, once that has been called.
     assigned_nodes: Option<Vec<u32>>,
 }
@@ -71,6 +76,7 @@ struct PageState {
 #[derive(Clone, Default)]
 struct CellState {
     member_count: u32,
+    page_count: u32,
     /// The inserts and deletes since its centroid was set.
     change_count: u32,
     /// Includes each of its pages that has a free entry.
@@ -338,6 +344,7 @@ impl CellMembers {
             return;
         }
         old_entry.inspect(|&entry| self.remove_entry(allocation, node, entry));
+        old_cell.inspect(|&cell| allocation.update_sparse_cell(cell));
         new_cell.inspect(|&cell| self.add_entry(allocation, node, cell));
         // Other moves are results of clustering. If they caused more of it, it might never end.
         if let (Some(cell), None)
@@ -369,6 +376,7 @@ impl CellMembers {
         }
         allocation.pages[page].mask &= !(1 << (entry % PAGE_ENTRY_COUNT));
         if allocation.pages[page].mask == 0 {
+            allocation.cells[usize::from(cell)].page_count -= 1;
             let list = &mut self.page_lists.write().expect(LOCK_EXPECTATION)[usize::from(cell)];
             allocation.pages[list[list.len() - 1] as usize].list_index = list_index;
             allocation
@@ -402,7 +410,9 @@ impl CellMembers {
             (self.sample_masks.iter()).for_each(|masks| masks.reserve_rows(allocation.pages.len()));
             allocation.pages.len() as u32 - 1
         });
-        allocation.get_cell_mut(cell).open_pages.push(page);
+        let state = allocation.get_cell_mut(cell);
+        state.open_pages.push(page);
+        state.page_count += 1;
         let mut page_lists = self.page_lists.write().expect(LOCK_EXPECTATION);
         page_lists.resize(allocation.cells.len(), PageList::new());
         let list = &mut page_lists[usize::from(cell)];

@@ -2,6 +2,7 @@
 
 use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use rand::RngExt;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use vecgraft_graph::{
     CellMembers, FilterSize, Graph, HistoryBytes, MatchSource, Neighbor, NodeFilter, PinnedGraph,
@@ -365,4 +366,46 @@ fn refute_a_scan_of_all_cells_whose_codes_cannot_rank_the_query() {
         }
     }
     assert!(refuted_count > 0);
+}
+
+#[test]
+fn compact_the_pages_of_cells_and_keep_the_results_of_a_pinned_version() {
+    let mut clusters = Clusters::new(7, 0.0);
+    let table = clusters.build_table(Metric::L2);
+    let (replica, queries) = (
+        Arc::new(copy_graph(&table, true)),
+        clusters.generate_vectors(30),
+    );
+    replica.load_short_codes();
+    let write_batch = |deletes: &[SlotIndex]| {
+        let record = table.write_batch(&[], deletes);
+        (replica.apply_unpublished(&[&record.delta], &table.vectors, &HistoryBytes::default()))
+            .unwrap();
+        replica.publish_version();
+    };
+    let members = replica.get_cell_members().unwrap();
+    let list_entries = |nodes: &[SlotIndex]| {
+        Vec::from_iter(nodes.iter().map(|node| members.find_entry(node.0).unwrap()))
+    };
+    let count_pages = |entries: Vec<usize>| {
+        BTreeSet::from_iter(entries.into_iter().map(|entry| entry / 64)).len()
+    };
+    let (kept_nodes, deleted_nodes): (Vec<_>, Vec<_>) =
+        (table.list_live_nodes().into_iter()).partition(|node| node.0 % 5 < 3);
+    let (kept_nodes, later_deletes) = kept_nodes.split_at(kept_nodes.len() - 8);
+    let old_page_count = count_pages(list_entries(kept_nodes));
+    write_batch(&deleted_nodes);
+    let scan_replica = |pinned| {
+        let results = (queries.iter()).map(|vector| scan_cells(&table, &replica, pinned, vector));
+        Vec::from_iter(results.map(|(found, candidates, _)| (found, candidates)))
+    };
+    let (pinned, expected) = (&PinnedGraph::new(replica.clone()), scan_replica(None));
+    later_deletes.chunks(1).for_each(write_batch);
+    let page_count = count_pages(list_entries(kept_nodes));
+    assert!(
+        page_count < old_page_count * 5 / 6,
+        "page_count is {page_count}, and old_page_count {old_page_count}"
+    );
+    assert_eq!(scan_replica(Some(pinned)), expected);
+    check_scans(&table, &queries);
 }
