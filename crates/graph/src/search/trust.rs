@@ -47,12 +47,13 @@ const ISOLATED_HIT_COUNT: usize = 3;
 const MIN_WEAK_ISOLATION: f32 = 0.35;
 /// Hits are scattered if the centroids of as many of their cells lie this fraction of the way back: among
 /// the judged hits, or among up to `MAX_SCATTERED_HIT_COUNT`.
-const MIN_CENTROID_ISOLATIONS: [f32; 2] = [0.45, 0.6];
+const MIN_CENTROID_ISOLATIONS: [f32; 2] = [0.35, 0.6];
 const MAX_SCATTERED_HIT_COUNT: usize = 128;
 /// The *excess* of a squared distance is the fraction by which it exceeds the typical cell's squared radius.
 /// A query is foreign if the excesses of its last hit and of its nearest centroid have a larger product than
-/// the first, or than the second if its hits are isolated or as near as chance.
-const MAX_EXCESS_PRODUCTS: [f32; 2] = [2.0, 0.9];
+/// the first, or than the second if its hits are isolated or as near as chance, or the third if the judged
+/// ones are scattered.
+const MAX_EXCESS_PRODUCTS: [f32; 3] = [2.0, 0.9, 1.4];
 /// Without cells it is foreign if its hits are as near as chance, or if their links are this many times
 /// shorter than the way to them.
 const MAX_LINK_MULTIPLE: f32 = 2.6;
@@ -242,15 +243,14 @@ impl Observation {
         probe: CodeProbe<'_>,
         (graph, view): (&Graph, &View),
         (hits, distance): (&[Neighbor], f32),
-        is_isolated: bool,
+        max_product: f32,
     ) -> Option<bool> {
         let centroids = &view.cells.centroids;
-        let is_doubtful = is_isolated || self.relative_distance > MIN_CHANCE_DISTANCE;
         let radius = centroids.estimate_typical_radius();
         let compute_excess = |square: f32| (square / (radius * radius) - 1.0).max(0.0);
         let is_far = |near: &NearCell| {
             let excesses = (near.compute_squares(probe, centroids, distance)).map(compute_excess);
-            excesses[0] * excesses[1] > MAX_EXCESS_PRODUCTS[usize::from(is_doubtful)]
+            excesses[0] * excesses[1] > max_product
         };
         // The cells of the hits usually spare the others.
         match (measure_hit_cells(probe, (graph, view), hits).first()).is_none_or(is_far) {
@@ -397,10 +397,17 @@ impl Graph {
         let is_isolated = isolations[rank] > MIN_ISOLATIONS[0];
         let has_bands = !view.get_norm_points().is_empty();
         // With unequal norms under an inner product, the hits are the longest members of their cells.
-        let are_scattered = |probe| {
-            let judge_hits = |hits| observation.are_scattered(probe, (self, view), hits);
+        let are_scattered = |hits| {
             !has_bands
-                && (judge_hits(hits) || more_hits.len() > hits.len() && judge_hits(more_hits))
+                && code_probe
+                    .is_some_and(|probe| observation.are_scattered(probe, (self, view), hits))
+        };
+        let max_product = if is_isolated || relative_distance > MIN_CHANCE_DISTANCE {
+            Some(MAX_EXCESS_PRODUCTS[1])
+        } else if are_scattered(hits) {
+            Some(MAX_EXCESS_PRODUCTS[2])
+        } else {
+            (relative_distance > MIN_FAR_DISTANCE).then_some(MAX_EXCESS_PRODUCTS[0])
         };
         let is_foreign_without_cells = || {
             let lists = &mut buffers.lists;
@@ -412,17 +419,21 @@ impl Graph {
                 && !hits.is_empty()
                 && (relative_distance > MIN_CHANCE_DISTANCE || measure_links() > MAX_LINK_MULTIPLE)
         };
-        let is_foreign =
-            |probe| observation.is_foreign_to_cells(probe, (self, view), judged, is_isolated);
+        let is_foreign = |max_product| {
+            code_probe
+                .and_then(|probe| {
+                    observation.is_foreign_to_cells(probe, (self, view), judged, max_product)
+                })
+                .unwrap_or_else(is_foreign_without_cells)
+        };
         if misses_range
             || isolations[ISOLATED_HIT_COUNT - 1] > MIN_ISOLATIONS[1]
             || isolations[0] > MIN_ISOLATIONS[2]
-            || code_probe.is_some_and(are_scattered)
+            || more_hits.len() > hits.len() && are_scattered(more_hits)
             || goal == SearchGoal::OtherClusters
                 && code_probe
                     .is_some_and(|probe| observation.is_query_unusual(probe, &view.cells.centroids))
-            || (is_isolated || relative_distance > MIN_FAR_DISTANCE)
-                && (code_probe.and_then(is_foreign)).unwrap_or_else(is_foreign_without_cells)
+            || max_product.is_some_and(is_foreign)
         {
             Escalation::Scan
         } else if is_isolated {
