@@ -7,7 +7,7 @@ use crate::link::CLOSE_TIMEOUT;
 use std::time::{Duration, Instant};
 use vecgraft_model::{NodeRole, Position};
 
-/// A voter gets a read only if that would wait this much longer on every read replica.
+/// A voter gets a read only if that would wait this much longer on the best read replica.
 const FOLLOWER_COST: Duration = Duration::from_millis(3);
 const PRIMARY_COST: Duration = Duration::from_millis(6);
 /// The same for a voter whose writes need all of its cores. An overload is refused at far shorter waits.
@@ -292,7 +292,8 @@ impl CostEstimator {
     }
 }
 
-/// Returns the item with the least total cost in the role with the least wait. Each total is multiplied by a
+/// Of the item with the least total cost in each role, returns the one with the least wait.
+/// Each total is multiplied by a
 /// random factor of 1 to 1.1, so that senders with equal estimates do not all choose one node.
 pub(super) fn select_cheapest<Item>(
     costs: impl Iterator<Item = (Item, ReadCost)>,
@@ -300,12 +301,11 @@ pub(super) fn select_cheapest<Item>(
 ) -> Option<Item> {
     let mut roles = [(); 3].map(|()| (None, f32::INFINITY, f32::INFINITY));
     for (item, cost) in costs {
-        let (cheapest_item, min_total, min_wait) = &mut roles[cost.role as usize];
+        let (cheapest_item, min_total, wait) = &mut roles[cost.role as usize];
         let total = cost.total * random.random_range(1.0..1.1_f32);
         if total < *min_total {
-            (*cheapest_item, *min_total) = (Some(item), total);
+            (*cheapest_item, *min_total, *wait) = (Some(item), total, cost.wait);
         }
-        *min_wait = cost.wait.min(*min_wait);
     }
     (roles
         .into_iter()

@@ -9,8 +9,9 @@ use vecgraft_threads::must_yield_to_writes;
 
 const MAX_CHEAP_CPU_TIME: Duration = Duration::from_millis(2);
 const MAX_MEDIUM_CPU_TIME: Duration = Duration::from_millis(32);
-/// A `KNN` search that has run no longer can still be answered within a second.
-const MAX_TIMELY_RUN_TIME: Duration = Duration::from_millis(400);
+/// A `KNN` search that has run no longer may be an ordinary one with a hard query. It holds back the replies of its
+/// connection, and can lose its position to writes, so it gets half of a core.
+const MAX_ORDINARY_RUN_TIME: Duration = Duration::from_secs(2);
 /// Bounds the pause that one slice makes up for.
 const MAX_COMPENSATED_PAUSE: Duration = Duration::from_millis(10);
 
@@ -39,14 +40,11 @@ impl CostClass {
     }
 
     /// Returns the longest pause for reads of higher priority, divided by the time for which a read runs
-    /// after it. So none starves. `has_backlog` says that the node is overloaded or that reads wait for this
-    /// class. It then finishes its searches rather than begin others.
-    pub(super) fn get_pause_ratio(self, run_time: Duration, has_backlog: bool) -> u32 {
+    /// after it. So none starves.
+    pub(super) fn get_pause_ratio(self, run_time: Duration) -> u32 {
         match self {
-            Self::Cheap => 1,
-            Self::MediumKnn | Self::LongKnn if has_backlog && run_time < MAX_TIMELY_RUN_TIME => 1,
-            Self::MediumKnn => 3,
-            Self::LongKnn if run_time < MAX_TIMELY_RUN_TIME => 3,
+            Self::Cheap | Self::MediumKnn => 1,
+            Self::LongKnn if run_time < MAX_ORDINARY_RUN_TIME => 1,
             Self::LongKnn => 10,
             Self::MediumScan => 40,
             Self::LongScan => 80,

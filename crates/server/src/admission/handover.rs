@@ -28,12 +28,12 @@ impl Ticket<'_> {
             return None;
         }
         let (search_count, first_index) = (
-            self.event_loop.count_searches(),
+            self.event_loop.measure_queue_length(),
             rand::random_range(0..states.len()),
         );
         let indexes = (first_index..states.len()).chain(0..first_index);
         let (min_count, index) = (indexes.take(MAX_CANDIDATE_COUNT))
-            .map(|index| (states[index].count_searches(), index))
+            .map(|index| (states[index].measure_queue_length(), index))
             .min_by_key(|&(count, _)| count)?;
         let saved_count = search_count.checked_sub(min_count)?;
         let saved_delay = admission.estimate_search_time(loop_index) * saved_count;

@@ -34,16 +34,16 @@ pub async fn sample_load(admission: &Admission, read_work: impl Fn() -> ClientWo
         let (old_time, old_work, old_refused_count) = std::mem::replace(&mut totals, read_totals());
         let (time, work, refused_count) = totals;
         let answered_count = work.answered_search_count - old_work.answered_search_count;
-        let refusal_ratio =
-            (refused_count - old_refused_count) as f32 / answered_count.max(1) as f32;
+        let refused_count = refused_count - old_refused_count;
         load.utilization = compute_utilization(
             (work.busy_time - old_work.busy_time).div_duration_f32(time - old_time),
-            refusal_ratio,
+            refused_count as f32 / answered_count.max(1) as f32,
         );
         load.smoothed_utilization +=
             (load.utilization - load.smoothed_utilization) / SMOOTHED_SAMPLE_COUNT;
         let sample = BacklogSample {
-            refusal_ratio,
+            answered_count,
+            refused_count,
             ..admission.take_backlog_sample()
         };
         admission.publish_load(load, detector.add_sample(sample));

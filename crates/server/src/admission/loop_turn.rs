@@ -162,9 +162,7 @@ impl LoopTurn {
             self.turn = Some(state.long_turn_queue.wait_for_turn(1).await);
             // A loop that has run other tasks for longer owes a longer slice.
             let start_time = Instant::now();
-            let has_backlog = ticket.admission.is_overloaded()
-                || state.get_class_queue(self.class).get_waiter_count() > 0;
-            let pause_ratio = self.class.get_pause_ratio(self.run_time, has_backlog);
+            let pause_ratio = self.class.get_pause_ratio(self.run_time);
             poll_sockets().await;
             while state.has_runnable_search() && start_time.elapsed() < SLICE * pause_ratio {
                 poll_sockets().await;

@@ -9,7 +9,9 @@ use std::time::Duration;
 /// The time between two calls of [`OverloadDetector::add_sample`].
 pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// A backlog that changes by fewer searches counts as constant.
-const STEP_SEARCH_COUNT: u64 = 32;
+const MIN_STEP_SEARCH_COUNT: u64 = 32;
+/// So does one that changes by less than the answers of a sample divided by this: at a high rate, chance does that.
+const STEP_DIVISOR: u64 = 8;
 /// Increases, each in a sample of its own, that prove an overload.
 const OVERLOAD_STEP_COUNT: u32 = 5;
 /// Increases that prove that an overload lasts. Refused closed-loop clients return in one.
@@ -22,8 +24,8 @@ const MAX_HARMLESS_WAIT: Duration = Duration::from_millis(150);
 const OVERLOAD_SAMPLE_COUNT: u32 = 20;
 /// That number doubles this often while the overload lasts and is severe, because clients can time out meanwhile.
 const MAX_DOUBLING_COUNT: u32 = 2;
-/// An overload is severe from this `refusal_ratio` on.
-const SEVERE_REFUSAL_RATIO: f32 = 0.25;
+/// An overload is severe while each refusal has fewer answers than this.
+const SEVERE_ANSWER_COUNT: u64 = 4;
 /// A backlog that stays constant for this many samples has stopped growing.
 const PLATEAU_SAMPLE_COUNT: u32 = 20;
 /// Clients that must leave without an answer in one sample for it to count. A timeout can bound the backlog
@@ -42,8 +44,8 @@ pub struct BacklogSample {
     /// Those clients.
     pub leaving_client_count: u64,
     pub max_wait: Duration,
-    /// Refused searches divided by answered ones.
-    pub refusal_ratio: f32,
+    pub answered_count: u64,
+    pub refused_count: u64,
 }
 
 #[derive(Debug, Default)]
@@ -70,11 +72,13 @@ impl OverloadDetector {
         self.abandoned_count += sample.abandoned_count;
         self.samples_since_step += 1;
         let level = sample.search_count + self.abandoned_count;
+        let step_size = MIN_STEP_SEARCH_COUNT.max(sample.answered_count / STEP_DIVISOR);
         if self.is_overloaded {
-            let doubling_count = match sample.refusal_ratio >= SEVERE_REFUSAL_RATIO {
-                true => self.renewal_count.min(MAX_DOUBLING_COUNT),
-                false => 0,
-            };
+            let doubling_count =
+                match sample.answered_count < SEVERE_ANSWER_COUNT * sample.refused_count {
+                    true => self.renewal_count.min(MAX_DOUBLING_COUNT),
+                    false => 0,
+                };
             if self.samples_since_step >= OVERLOAD_SAMPLE_COUNT << doubling_count {
                 self.renewal_count = self.renewal_count.saturating_add(1);
                 (self.is_overloaded, self.follows_overload) = (false, true);
@@ -83,12 +87,12 @@ impl OverloadDetector {
         } else if self.detect_leaving_clients(sample) {
             self.is_overloaded = true;
             self.record_step(level, 0);
-        } else if level >= self.step_level + STEP_SEARCH_COUNT {
+        } else if level >= self.step_level + step_size {
             self.record_step(level, self.step_count.saturating_add(1));
             self.is_overloaded = self.step_count >= OVERLOAD_STEP_COUNT
                 && sample.max_wait > MAX_HARMLESS_WAIT
                 && (self.follows_overload || sample.search_count >= MIN_OVERLOAD_SEARCH_COUNT);
-        } else if level + STEP_SEARCH_COUNT <= self.step_level
+        } else if level + step_size <= self.step_level
             || self.samples_since_step >= PLATEAU_SAMPLE_COUNT
         {
             (self.follows_overload, self.renewal_count) = (false, 0);

@@ -303,9 +303,7 @@ impl ReadScheduler for PoolScheduler {
         self.busy_core = None;
         self.update_class();
         let (start_time, catch_up_clock) = (Instant::now(), CatchUpClock::start_clock(self.is_knn));
-        let has_backlog = self.pool.admission.is_overloaded()
-            || (self.pool.classes[self.class as usize].queue).get_waiter_count() > 0;
-        let pause_ratio = self.class.get_pause_ratio(self.run_time, has_backlog);
+        let pause_ratio = self.class.get_pause_ratio(self.run_time);
         if self.class != CostClass::Cheap && self.turn.is_some() {
             self.pause_for_cheaper_reads(pause_ratio);
         }

@@ -2,6 +2,8 @@
 
 use super::deadline::Deadline;
 use super::overload::{BacklogSample, OverloadDetector, SAMPLE_INTERVAL};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -56,8 +58,8 @@ impl Simulation {
             if (now + 1) % SAMPLE_INTERVAL.as_millis() as u64 == 0 {
                 let counts = (self.refusal_times.len(), self.answers.len());
                 let old_counts = std::mem::replace(&mut sampled_counts, counts);
-                sample.refusal_ratio =
-                    (counts.0 - old_counts.0) as f32 / (counts.1 - old_counts.1).max(1) as f32;
+                sample.refused_count = (counts.0 - old_counts.0) as u64;
+                sample.answered_count = (counts.1 - old_counts.1) as u64;
                 is_overloaded = detector.add_sample(std::mem::take(&mut sample));
             }
         }
@@ -170,13 +172,14 @@ fn stop_refusing_closed_loop_clients_once_their_number_is_constant() {
 
 #[test]
 fn stop_refusing_less_often_while_an_overload_is_severe() {
-    let count_pauses = |refusal_ratio| {
+    let count_pauses = |refused_count| {
         let (mut detector, mut search_count) = (OverloadDetector::default(), 0);
         let states = Vec::from_iter((0..300).map(|_| {
             let is_overloaded = detector.add_sample(BacklogSample {
                 search_count,
                 max_wait: Duration::from_millis(250),
-                refusal_ratio,
+                answered_count: 100,
+                refused_count,
                 ..BacklogSample::default()
             });
             search_count = (search_count + 200) * u64::from(!is_overloaded);
@@ -184,7 +187,22 @@ fn stop_refusing_less_often_while_an_overload_is_severe() {
         }));
         states.windows(2).filter(|pair| pair[0] && !pair[1]).count()
     };
-    assert_eq!([0.1, 2.0].map(count_pauses), [13, 4]);
+    assert_eq!([10, 200].map(count_pauses), [13, 4]);
+}
+
+#[test]
+fn take_no_fluctuation_of_the_backlog_at_a_high_rate_for_an_overload() {
+    let (mut detector, mut random) = (OverloadDetector::default(), SmallRng::seed_from_u64(1));
+    let mut search_count = 1500;
+    for _ in 0..3000 {
+        search_count = search_count * 9 / 10 + random.random_range(0..300);
+        assert!(!detector.add_sample(BacklogSample {
+            search_count,
+            max_wait: Duration::from_millis(300),
+            answered_count: 1650,
+            ..BacklogSample::default()
+        }));
+    }
 }
 
 #[test]

@@ -17,6 +17,8 @@ use vecgraft_model::CommandError;
 const MAX_SUSPENDED_COUNT: u32 = 32;
 /// The same for the searches of the other classes.
 const MAX_LONG_COUNT: u32 = 16;
+/// A running search beyond the cheap class counts as this many more.
+const COSTLY_SEARCH_WEIGHT: u32 = 3;
 /// Searches that are on their way to one event loop.
 const MAX_HANDOVER_COUNT: u32 = 8;
 /// A read that mostly waits for the disk or a holder takes one permit, and any other takes a core's.
@@ -64,6 +66,11 @@ impl LoopState {
             + self.turn_queue.count_held_permits()
             + self.long_stack_queue.count_held_permits()
             + self.handover_queue.count_held_permits()
+    }
+
+    /// Like `count_searches`, with the weight of a running costly search. Others thus prefer another loop.
+    pub fn measure_queue_length(&self) -> u32 {
+        self.count_searches() + COSTLY_SEARCH_WEIGHT * self.long_turn_queue.count_held_permits()
     }
 
     /// `class` must not be the cheap one.
@@ -162,7 +169,7 @@ impl Admission {
 
     /// Returns how long a search that arrives now would wait for the event loop `loop_index`.
     pub fn estimate_queue_delay(&self, loop_index: usize) -> Duration {
-        self.estimate_search_time(loop_index) * self.event_loops[loop_index].count_searches()
+        self.estimate_search_time(loop_index) * self.event_loops[loop_index].measure_queue_length()
     }
 
     /// Returns the mean time by which one search delays the next on the event loop `loop_index`.
