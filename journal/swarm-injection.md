@@ -39,12 +39,29 @@ They took 13 of the 23 s of the fastest replica, and the filter indexes cannot s
 - A relay exported, packed and perhaps compressed each key range again for each peer, which costs about as much as loading it. It now forwards the bytes that it received (`transfer/src/recent_parts.rs`).
   So compression is paid once for the whole swarm, by the first member if the donor was too busy.
 
+At full size, ten replicas then served after 19 to 25 s, where they had taken 40 to 50 s. That run has other changes too. These are three replicas of 3M documents over loopback, each node on 8 cores, in three
+alternating pairs of runs. The host withheld much CPU time from the last two pairs.
+
+| The first stage's transfer, s | Before | After | After, with default time slices on the donor |
+|---|---|---|---|
+| Idle donor | 1.86, 2.04, 1.69 | 0.79, 1.65, 1.74 | |
+| Saturated donor | 1.26, 3.07, 2.77 | 1.12, 2.08, 2.51 | 1.19, 2.01, 2.79 |
+| MB on the wire | 842 to 892 | 721 to 783 | |
+
+Without a slow link the replicas' cores are the limit, so they served only 0 to 20% sooner from the saturated donor. The short time slice of the transfer threads gains about 5% at most, which is within the noise. It
+stays because the donors' export threads had waited ten times as long as they ran, and at full size they now wait three times as long.
+
 ## The second stage took the cores of the searches
 
-Its packets cost a replica about 2.3 of 8 cores, outside of the threads that have a niceness. While the event loops are over 80% busy, it is now limited to 10 MB/s for each core.
+Its packets cost a replica about 2.3 of 8 cores, outside of the threads that have a niceness. While the event loops are over 80% busy, it is now limited to 5 MB/s for each core.
 A replica that waits for its holders is not busy, so in the case where the vectors add most capacity they still come at full speed.
 
-**Cost.** A replica that stays saturated takes longer: by extrapolation 30 minutes instead of 12 for 300M × 768 on 64 cores at 10 Gbit/s.
+The first limit was 10 MB/s. At full size, three sampled new replicas then answered 0.77 to 0.91 of their later rate, and the router refused 3 to 15% of the searches. A search itself
+cost 1 to 5% more, on 10% fewer codes. The kernel and the tunnel took 1.1 cores more, and the old replicas 0.4 to 0.6 cores as holders. Half the limit should return 9% of the capacity, by extrapolation.
+
+**Not built:** fetching at full speed once searches are refused anyway. That ends the stage in about 25 s, but at little over half the capacity, and one flooded replica would make all others do the same.
+
+**Cost.** A replica that stays saturated takes longer: by extrapolation 48 minutes instead of 12 for 300M × 768 on 64 cores at 10 Gbit/s.
 
 ## A complete member waited for the slowest
 
@@ -63,5 +80,5 @@ It is about 5 µs for each document, and its profile is flat: a fifth is the ker
 Together that is about 4%. The total CPU time could not show it, because it varied by 15% on that machine. No other spot is worth over 2%: the term table's probes, the
 rows by length, the sort bounds and four passes over each document's fields. **What stands in the way** is that sum, and the barrier between the last document and the first filter index.
 
-A search on a replica without vectors costs no more than on a full one, within a noise of a factor of two: 1.4 and 3.5 ms against 1.8 and 2.5 ms at 3M documents under writes. No function for
-holders has over 0.5% of its samples. Its holder took 89 and 199 µs for 79 distances. A holder used to compute the SHA-256 of each vector whenever it was applying a record, and now checks a write counter of the slot.
+A search on a replica without vectors costs 1.01 to 1.17 times as much as on a full one, and its holder 97 to 181 µs, or 6 to 8% of the search (six runs at 3M documents under writes).
+A holder used to compute the SHA-256 of each vector whenever it was applying a record, and now checks a write counter of the slot. That gain was not measured by itself.

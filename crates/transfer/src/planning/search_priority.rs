@@ -6,8 +6,8 @@ use std::time::Duration;
 
 /// Searches queue from about this utilization of the event loops on.
 const MAX_UTILIZATION: f32 = 0.8;
-/// What a saturated node still fetches. It costs 2% of a core, or a tenth through a tunnel in user space.
-const MIN_BYTES_PER_CORE_SECOND: f64 = 10e6;
+/// What a saturated node still fetches. With the relaying, it costs about 6% of a core through a tunnel in user space.
+const MIN_BYTES_PER_CORE_SECOND: f64 = 5e6;
 /// Bounds the pause after a burst, and the burst after a pause.
 const MAX_CREDIT_DURATION: Duration = Duration::from_secs(1);
 
@@ -56,7 +56,7 @@ mod tests {
     #[test]
     fn limit_only_a_fast_fetch_of_a_saturated_node() {
         assert_eq!(count_megabytes(0.7, 1000), 10_000);
-        assert!((400..=420).contains(&count_megabytes(1.0, 1000)));
-        assert_eq!(count_megabytes(1.0, 30), 300);
+        assert!((200..=220).contains(&count_megabytes(1.0, 1000)));
+        assert_eq!(count_megabytes(1.0, 15), 150);
     }
 }
