@@ -13,7 +13,7 @@ use crate::search::probe::CodeProbe;
 use std::hint::select_unpredictable;
 use std::sync::atomic::Ordering::Relaxed;
 use vecgraft_distance::{CodeQuery, DistancePredictions, ShortEncoder, ShortQuery, ShortTest};
-use vecgraft_memory::prefetch_to_second_level;
+use vecgraft_memory::{prefetch_cache_line, prefetch_to_second_level};
 
 /// A member is rejected if its short code is beyond the threshold by this many standard deviations of
 /// its error: in a search for the nearest nodes, and in a range.
@@ -43,6 +43,8 @@ pub(super) struct CellPruning {
     cells: Vec<CellId>,
     tests: Vec<ShortTest>,
     tested_pages: Vec<(u32, u32)>,
+    /// Whether `tests` has those of all cells instead.
+    has_all_tests: bool,
     masks: Vec<u64>,
     nodes: Vec<u32>,
     distances: Vec<f32>,
@@ -53,6 +55,7 @@ impl CellPruning {
     /// Without a `radius`, nothing is rejected before `update_threshold`.
     pub fn start_scan(&mut self, query: &CodeQuery, radius: Option<f32>) {
         self.code_query.clone_from(query);
+        self.has_all_tests = false;
         let margin;
         (self.threshold, margin, self.noise_margin) = match radius {
             Some(radius) => (radius, RANGE_MARGIN, RANGE_NOISE_MARGIN),
@@ -105,6 +108,24 @@ impl CellPruning {
         (slack.is_finite()).then(|| self.query.create_test(centroid, slack, self.noise_margin))
     }
 
+    /// Speeds up `prune_pages` for pages in any order. The threshold must not change afterwards.
+    pub fn create_all_tests(&mut self, view: &View, order: &CellOrder) {
+        self.cells.clear();
+        (self.cells).extend((0..order.cells.len()).map(|cell| cell as CellId));
+        self.create_tests(view, order);
+        self.has_all_tests = true;
+    }
+
+    /// Fills `tests` with those of `cells`.
+    #[inline(always)]
+    fn create_tests(&mut self, view: &View, order: &CellOrder) {
+        self.tests.clear();
+        for &cell in &self.cells {
+            let test = self.create_test(view, order, cell);
+            self.tests.push(test.unwrap_or(ShortTest::ACCEPT_ALL));
+        }
+    }
+
     /// Clears bits of `masks`, one for each of `pages`, which were listed for `cells`. It keeps those in the
     /// sample with `sample_index`. Returns the number of tested members.
     #[inline(always)]
@@ -134,21 +155,24 @@ impl CellPruning {
             page_count += usize::from(is_tested);
             selected_count += usize::from(is_tested) * mask.count_ones() as usize;
         }
-        self.cells.truncate(cell_count);
-        for &cell in &self.cells {
-            view.cells.centroids.prefetch_centroid(cell);
-            order.prefetch_distance(cell);
-            short_codes.prefetch_cell(cell);
-        }
-        self.tests.clear();
-        for &cell in &self.cells {
-            let test = self.create_test(view, order, cell);
-            self.tests.push(test.unwrap_or(ShortTest::ACCEPT_ALL));
+        if self.has_all_tests {
+            for (index, test_index) in &mut self.tested_pages[..page_count] {
+                *test_index = cells[*index as usize].into();
+            }
+        } else {
+            self.cells.truncate(cell_count);
+            for &cell in &self.cells {
+                view.cells.centroids.prefetch_centroid(cell);
+                order.prefetch_distance(cell);
+                short_codes.prefetch_cell(cell);
+            }
+            self.create_tests(view, order);
         }
         let (tests, tested_pages) = (&self.tests[..], &self.tested_pages[..page_count]);
         let get_sample = sample_index.map(|index| task.members.create_sample_getter(index));
-        let prefetch_page = |&(index, _): &(u32, u32)| {
+        let prefetch_page = |&(index, test_index): &(u32, u32)| {
             short_codes.prefetch_page(pages[index as usize]);
+            prefetch_cache_line(std::ptr::from_ref(&tests[test_index as usize]).cast());
             if let Some(get_sample) = &get_sample {
                 prefetch_to_second_level(get_sample(pages[index as usize]).as_ptr().cast());
             }

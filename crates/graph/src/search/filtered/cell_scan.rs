@@ -8,9 +8,9 @@
 use super::MatchSource;
 use super::cell_order::CellOrder;
 use super::cell_pruning::CellPruning;
-use crate::cells::CellId;
 use crate::cells::members::{CellMembers, PAGE_ENTRY_COUNT, SAMPLE_DIVISORS, is_sampled};
 use crate::cells::table::CellTable;
+use crate::cells::{CellId, UNASSIGNED_CELL};
 use crate::graph::View;
 use crate::search::beam::Candidate;
 use crate::search::frontier::list_set_bits;
@@ -24,6 +24,7 @@ use std::mem::take;
 use std::ops::Range;
 use vecgraft_distance::{CodeQuery, find_values_below, run_vectorized};
 use vecgraft_model::SlotIndex;
+use vecgraft_model::cancellation::check_cancellation;
 
 /// From this many matches on, they are counted in the sparser sample.
 const MIN_SPARSE_MATCH_COUNT: f64 = 131_072.0;
@@ -33,6 +34,8 @@ const STEP_MATCH_COUNT: usize = 2048;
 const STEP_DIVISOR: usize = 6;
 const MIN_STEP_CELL_COUNT: usize = 4;
 const MAX_STEP_CELL_COUNT: usize = 256;
+/// A scan of all cells has its threshold once it has read this fraction, and reads the rest in one step.
+const ORDERED_CELL_DIVISOR: usize = 5;
 /// Measuring a code costs as much as testing this many short codes.
 const SHORT_CODES_PER_CODE: usize = 4;
 /// Bounds the nodes that are listed together.
@@ -165,8 +168,16 @@ impl CellScan {
             (self.pruning).update_threshold(task.probe, (&self.nearest, count), is_proof);
         }
         let start = self.read_cell_count;
-        let end = start.max(self.order.unscored_count) + self.step_cell_count;
-        let ranks = start..end.min(self.order.cells.len());
+        let cell_count = self.order.cells.len();
+        let reads_rest = self.sample_index.is_none()
+            && start > cell_count / ORDERED_CELL_DIVISOR
+            && self.get_threshold().is_finite();
+        let ranks = match reads_rest {
+            true => start..cell_count,
+            false => {
+                start..cell_count.min(start.max(self.order.unscored_count) + self.step_cell_count)
+            }
+        };
         let wasted_count = self.selected_count.saturating_sub(2 * self.match_count);
         let wasted_cost =
             wasted_count as f64 / self.selected_count as f64 * self.selected_cost as f64;
@@ -174,6 +185,7 @@ impl CellScan {
             self.list_matches(task);
         }
         match self.buckets.is_empty() {
+            true if reads_rest => self.measure_pages_by_address(task, &ranks),
             true => self.measure_pages(task, &ranks),
             false => self.measure_buckets(task, &ranks),
         }
@@ -196,17 +208,65 @@ impl CellScan {
         (task.members).list_pages(&self.order.cells[ranks.clone()], &mut all_pages, add_cell);
         let groups = all_pages.chunks_mut(MAX_GROUP_PAGE_COUNT);
         for (pages, cells) in groups.zip(all_cells.chunks_mut(MAX_GROUP_PAGE_COUNT)) {
-            self.masks.clear();
-            self.masks.resize(pages.len(), u64::MAX);
-            (task.source).select_entries(task.members, pages, &mut self.masks);
-            run_vectorized(
-                #[inline(always)]
-                || self.append_page_nodes(task, pages, cells),
-            );
-            self.measure_nodes(task, ranks);
+            self.measure_group(task, ranks, pages, cells);
         }
         (self.pages, self.page_cells) = (all_pages, all_cells);
         self.append_changed_nodes(task, ranks);
+        self.measure_nodes(task, ranks);
+    }
+
+    /// Like `measure_pages` for most cells, but in the order of the memory, which is up to twice as fast.
+    fn measure_pages_by_address(&mut self, task: &mut CellTask, ranks: &Range<usize>) {
+        let (mut pages, mut cells) = (take(&mut self.pages), take(&mut self.page_cells));
+        let all_cells = (0..self.order.cells.len()).map(|cell| cell as CellId);
+        let own_cells =
+            Vec::from_iter(all_cells.filter(|&cell| ranks.contains(&self.order.get_rank(cell))));
+        // The first step has read the unassigned cell, so here it marks the pages of all other cells.
+        let mut cells_by_page = Vec::new();
+        for own_cells in own_cells.chunks(MAX_STEP_CELL_COUNT) {
+            cells.clear();
+            let add_cell = |cell, page_count| cells.extend(repeat_n(cell, page_count));
+            (task.members).list_pages(own_cells, &mut pages, add_cell);
+            let page_limit = pages.iter().max().map_or(0, |&page| page as usize + 1);
+            cells_by_page.resize(page_limit.max(cells_by_page.len()), UNASSIGNED_CELL);
+            (pages.iter().zip(&cells))
+                .for_each(|(&page, &cell)| cells_by_page[page as usize] = cell);
+        }
+        self.pruning.create_all_tests(task.view, &self.order);
+        pages.resize(MAX_GROUP_PAGE_COUNT, 0);
+        cells.resize(MAX_GROUP_PAGE_COUNT, 0);
+        let first_pages = (0..).step_by(MAX_GROUP_PAGE_COUNT);
+        for (group, first_page) in cells_by_page.chunks(MAX_GROUP_PAGE_COUNT).zip(first_pages) {
+            if check_cancellation().is_err() || task.source.has_failed() {
+                break;
+            }
+            let mut count = 0;
+            for (&cell, page) in group.iter().zip(first_page..) {
+                (pages[count], cells[count]) = (page, cell);
+                count += usize::from(cell != UNASSIGNED_CELL);
+            }
+            self.measure_group(task, ranks, &mut pages[..count], &mut cells[..count]);
+        }
+        (self.pages, self.page_cells) = (pages, cells);
+        self.append_changed_nodes(task, ranks);
+        self.measure_nodes(task, ranks);
+    }
+
+    /// `cells` has the cell that has listed each of `pages`.
+    fn measure_group(
+        &mut self,
+        task: &mut CellTask,
+        ranks: &Range<usize>,
+        pages: &mut [u32],
+        cells: &mut [CellId],
+    ) {
+        self.masks.clear();
+        self.masks.resize(pages.len(), u64::MAX);
+        (task.source).select_entries(task.members, pages, &mut self.masks);
+        run_vectorized(
+            #[inline(always)]
+            || self.append_page_nodes(task, pages, cells),
+        );
         self.measure_nodes(task, ranks);
     }
 
