@@ -35,7 +35,7 @@ const STEP_DIVISOR: usize = 6;
 const MIN_STEP_CELL_COUNT: usize = 4;
 const MAX_STEP_CELL_COUNT: usize = 256;
 /// A scan of all cells has its threshold once it has read this fraction, and reads the rest in one step.
-const ORDERED_CELL_DIVISOR: usize = 5;
+const ORDERED_CELL_DIVISOR: usize = 8;
 /// Measuring a code costs as much as testing this many short codes.
 const SHORT_CODES_PER_CODE: usize = 4;
 /// Bounds the nodes that are listed together.

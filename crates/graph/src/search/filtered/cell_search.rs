@@ -215,11 +215,14 @@ impl Graph {
             });
             scan.release_buckets();
             std::mem::swap(&mut scratch.scan.candidates, &mut scan.nearest);
-            let last_bound =
-                (scratch.scan).estimate_candidates(&mut scratch.code.create_probe(rows, codes));
-            let unlisted_bound = last_bound
-                .filter(|_| !is_partial && scratch.scan.candidates.len() == width)
-                .map(|bound| bound.min(scan.get_threshold()));
+            (scratch.scan).estimate_candidates(&mut scratch.code.create_probe(rows, codes));
+            // Apart from its noise, which the ranking judges, an estimate is a lower bound.
+            let candidates = &scratch.scan.candidates;
+            let unlisted_bound = (!is_partial && candidates.len() == width).then(|| {
+                candidates[width / 2]
+                    .get_distance()
+                    .min(scan.get_threshold())
+            });
             let first_margin = query.get_ranking_margin() + ADDED_RANKING_MARGIN;
             let margins = [first_margin.min(MAX_MARGIN), MAX_MARGIN];
             for &margin in &margins[usize::from(!is_partial)..] {
