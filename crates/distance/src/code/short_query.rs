@@ -2,6 +2,7 @@
 //!
 //! Invariant: a short code gets the same result alone and in a page, on every instruction set.
 
+use super::error_model::compute_norm_deviation;
 use super::factors::Factors;
 use super::layout::{CodeLayout, HEAD, MIXED, TAIL, UNIFORM};
 use super::short_code::{
@@ -94,7 +95,7 @@ impl ShortQuery {
     }
 
     /// The threshold exceeds the estimate for `centroid` by `slack`, plus `noise_margin` standard
-    /// deviations of the quantization noise of that estimate.
+    /// deviations of the noise of a member's estimate.
     #[inline]
     pub fn create_test(
         &self,
@@ -110,8 +111,12 @@ impl ShortQuery {
         });
         let norm_weight = -self.norm_weight * units.squared_norm;
         let residual_weight = self.residual_weight * units.residual;
+        // Unlike the other errors, those of rounding remain for a query at the quantizer's center.
+        let rounding_slack = 0.5 * (norm_weight.abs() + residual_weight.abs())
+            + noise_margin * self.norm_weight * compute_norm_deviation(factors, radius);
         ShortTest {
             slack: (slack + (head_slack + tail_slack))
+                + rounding_slack
                 + DIFFERENCE_ORIGIN * (norm_weight + residual_weight),
             norm_weight,
             residual_weight,

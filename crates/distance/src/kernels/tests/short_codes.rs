@@ -160,6 +160,33 @@ fn accept_codes_at_the_threshold_in_a_cell_as_narrow_as_their_steps() {
 }
 
 #[test]
+fn accept_codes_at_the_threshold_of_a_query_at_the_center() {
+    let (rng, format) = (&mut SmallRng::seed_from_u64(4), create_format(200));
+    let sample = Vec::from_iter((0..600).map(|_| generate_vector(format, 0.0, rng)));
+    let values: Vec<f32> = bytemuck::pod_collect_to_vec(&sample.concat());
+    let dimension = format.dimension as usize;
+    let compute_mean = |index| values[index..].iter().step_by(dimension).sum::<f32>() / 600.0;
+    let center = encode_elements(format, (0..dimension).map(compute_mean));
+    for layout in [Uniform, Mixed] {
+        let shape = CodeShape {
+            layout,
+            line_count: 1,
+        };
+        let quantizer =
+            TrainingSample::new(Metric::L2, format, &sample.concat()).train_quantizer(shape);
+        let cell = Cell::new(&quantizer, &sample[..MEMBER_COUNT]);
+        let query = prepare_query(&quantizer, &center, Metric::L2);
+        let estimates = estimate_distances(&query, &cell.codes);
+        let results = cell.test_members(&query, |index| estimates[index]);
+        let rejected_count = results.iter().filter(|&&is_accepted| !is_accepted).count();
+        assert!(
+            rejected_count < MEMBER_COUNT / 64,
+            "rejected_count is {rejected_count} for {layout:?}"
+        );
+    }
+}
+
+#[test]
 fn accept_a_code_whose_scalars_exceed_their_ranges() {
     let (rng, format) = (&mut SmallRng::seed_from_u64(2), create_format(64));
     let mut vectors = Vec::from_iter((0..MEMBER_COUNT).map(|_| generate_vector(format, 0.0, rng)));
