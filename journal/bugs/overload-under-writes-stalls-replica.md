@@ -14,5 +14,8 @@ grew faster than the age: each step of a cell scan went through all changes, and
 
 **Result.** On a quiet machine with 1M documents, in three alternating runs: timely answers in the overload were 0.62 to 0.87 of the capacity, against 0.25 to 0.33 in 0.4.0. At half the capacity afterwards, 0.94 to 0.99 were timely, against 0.17 to 0.20.
 
-**Tests.** `keep_the_position_of_a_long_search_young_however_many_wait` and `refuse_a_started_search_before_the_one_ahead_of_it_ends`.
+It returned with slower searches, until [learning of replaced links became cheap](../age-of-searches.md#later-the-catch-up-was-the-cost).
+
+**Tests.** `restore_the_same_words_from_merged_and_separate_deltas`, `discard_the_progress_of_a_waiting_search_once_writes_outweigh_it`,
+`keep_the_position_of_a_long_search_young_however_many_wait` and `refuse_a_started_search_before_the_one_ahead_of_it_ends`.
 The existing tests of equal answers under churn cover the incremental lists.

@@ -1,0 +1,15 @@
+# A router's closed-loop clients were refused, and an overload went undetected
+
+**Found by** an independent tester (a model) of the router. The second fault showed while this one was reproduced.
+
+**How it showed.** 3,000 connections that each awaited their reply got `TIMEOUT`, and routed searches failed when a node was lost at 70% load.
+With slow searches and 512 connections, a real overload was detected only after 11 s.
+
+**Cause.** A node counted routed searches in its backlog, which grows when a router moves load to it. A search recorded its connection's backlog once, when it began to wait,
+so requests that arrived during a long wait did not count. At 16,000 searches/s, chance alone changes the backlog by the 32 searches that counted as growth.
+
+**Fix.** Each connection counts its own unanswered searches as they arrive, and nothing else counts. Growth must exceed an eighth of a sample's answers.
+
+**Cost.** A node no longer refuses routed searches unless its own clients overload it. The router does.
+
+**Tests.** `count_no_search_that_another_process_has_sent`, `count_the_searches_of_connections_without_the_longest_pipeline` and `take_no_fluctuation_of_the_backlog_at_a_high_rate_for_an_overload`.
