@@ -22,8 +22,10 @@ The weight of the samples decays, and not their mean. So a slow node is tried ag
 
 ## Among roles
 
-Only waits are compared, so the cost of a search does not matter. The least wait of all replicas was tried first. With twelve, one nearly always reports none, and at
+Waits are compared, so the cost of a search does not matter. The least wait of all replicas was tried first. With twelve, one nearly always reports none, and at
 18 million vectors the followers stayed 44% idle while searches were refused. It is now the wait of the replica that would be selected.
+
+Waits alone sent all searches to a replica with a failing disk, which took 0.4 s for each and had no queue; an independent tester (a model) found that. Latency beyond four times a voter's now counts as a wait.
 
 A voter runs the reads of links on as many event loops as its other threads leave cores. It reports that number in the existing field for its threads, so no message changed.
 Each row is `vecgraft bench spike --case overload` at 100,000 × 128 or less.

@@ -12,6 +12,9 @@ const FOLLOWER_COST: Duration = Duration::from_millis(3);
 const PRIMARY_COST: Duration = Duration::from_millis(6);
 /// The same for a voter whose writes need all of its cores. An overload is refused at far shorter waits.
 const BUSY_VOTER_COST: Duration = Duration::from_secs(1);
+/// A node's latency counts as a wait where it exceeds this multiple of a voter's, as with a failing disk.
+const SLOW_NODE_RATIO: f32 = 4.0;
+const KNOWN_LATENCY_HALF_LIFE: Duration = Duration::from_secs(5);
 /// An average follows at most about this many samples. Searches differ a thousandfold in their cost, so with
 /// fewer it would tell more of the last searches than of the node.
 const MAX_SAMPLE_COUNT: f32 = 32.0;
@@ -72,6 +75,9 @@ pub(super) struct ReadCost {
     total: f32,
     /// The part of the latency in which the read does not run, plus the cost of the role. It ranks the roles.
     wait: f32,
+    latency: f32,
+    /// Like `latency`, but remembered for longer while the node gets no reads.
+    known_latency: f32,
 }
 
 impl ReadCost {
@@ -249,6 +255,10 @@ impl CostEstimator {
             wait: queue_delay.max(latency * (queue_length - 1.0))
                 + position_wait
                 + fixed_wait.as_secs_f32(),
+            latency,
+            known_latency: self.latency.mean_seconds
+                * (-(now - self.latency.update_time).div_duration_f32(KNOWN_LATENCY_HALF_LIFE))
+                    .exp2(),
         }
     }
 
@@ -299,18 +309,26 @@ pub(super) fn select_cheapest<Item>(
     costs: impl Iterator<Item = (Item, ReadCost)>,
     random: &mut impl rand::RngExt,
 ) -> Option<Item> {
-    let mut roles = [(); 3].map(|()| (None, f32::INFINITY, f32::INFINITY));
-    for (item, cost) in costs {
-        let (cheapest_item, min_total, wait) = &mut roles[cost.role as usize];
-        let total = cost.total * random.random_range(1.0..1.1_f32);
-        if total < *min_total {
-            (*cheapest_item, *min_total, *wait) = (Some(item), total, cost.wait);
+    let mut roles = [const { None::<(Item, ReadCost)> }; 3];
+    for (item, mut cost) in costs {
+        cost.total *= random.random_range(1.0..1.1_f32);
+        let cheapest = &mut roles[match cost.role {
+            NodeRole::ReadReplica => 0,
+            NodeRole::Voter => 1,
+            NodeRole::Primary => 2,
+        }];
+        if (cheapest.as_ref()).is_none_or(|(_, old_cost)| cost.total < old_cost.total) {
+            *cheapest = Some((item, cost));
         }
     }
-    (roles
-        .into_iter()
-        .min_by(|left, right| left.2.total_cmp(&right.2)))?
-    .0
+    let cheapest = roles.into_iter().flatten().reduce(|first, second| {
+        let excess_latency = first.1.latency - SLOW_NODE_RATIO * second.1.known_latency;
+        match second.1.wait < first.1.wait + excess_latency.max(0.0) {
+            true => second,
+            false => first,
+        }
+    });
+    cheapest.map(|(item, _)| item)
 }
 
 #[cfg(test)]
@@ -437,6 +455,17 @@ mod tests {
                 simulate_fleet(&roles.map(|role| (role, 2, 1)), MIXED_COSTS, 1.8, seed);
             assert!(shares[2] < 0.05, "seed {seed}: {shares:?}");
         }
+    }
+
+    #[test]
+    fn prefer_the_primary_to_a_very_slow_replica_without_a_queue() {
+        let nodes = [
+            (NodeRole::ReadReplica, 1000, 1000),
+            (NodeRole::Primary, 2, 1),
+        ];
+        assert!(simulate_fleet(&nodes, EQUAL_COSTS, 0.02, 0).0[1] > 0.6);
+        let nodes = [(NodeRole::ReadReplica, 8, 100), (NodeRole::Primary, 8, 100)];
+        assert!(simulate_fleet(&nodes, MIXED_COSTS, 0.02, 0).0[1] < 0.1);
     }
 
     #[test]
