@@ -32,7 +32,7 @@ const MAX_UNCOVERED_FRACTION: f32 = 0.08;
 /// The beam of an escalation is wider by this factor, because links can fit its query as badly as codes.
 const ESCALATION_WIDTH_FACTOR: usize = 4;
 /// A traversal is hard if it has not converged after this multiple of its beam width.
-const HARD_WIDTH_FACTOR: usize = 5;
+const HARD_WIDTH_FACTOR: usize = 3;
 /// Its candidates are dense, so their re-ranking margin is larger by this many standard deviations.
 const HARD_RANKING_MARGIN: f32 = 0.7;
 /// A scan may miss one in this many results that a traversal has found.
