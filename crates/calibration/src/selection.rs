@@ -29,6 +29,8 @@ const STORED_GROUP_MISS_FACTOR: f64 = 2.0;
 /// Standard errors by which a group may fall short at the current effort. There are about 100 groups,
 /// so some do by chance.
 const GROUP_TOLERANCE: f64 = 2.0;
+/// The same for outliers, which are chosen for their misses, so that those overstate the later ones.
+const OUTLIER_TOLERANCE: f64 = 1.0;
 
 /// The latest measurements of one kind of search, oldest first.
 pub(crate) struct Evidence<'a> {
@@ -105,8 +107,9 @@ impl Evidence<'_> {
                         .all(|group| does_group_pass(group, levels, *target, margin))
                 };
             list_means(levels).all(|mean| mean.reaches_target(self.target_recall.into(), margin))
-                && (outlier_groups.iter())
-                    .all(|group| does_group_pass(group, levels, group_target, margin))
+                && (outlier_groups.iter()).all(|group| {
+                    does_group_pass(group, levels, group_target, margin - OUTLIER_TOLERANCE)
+                })
                 && orders.as_flattened().iter().all(do_runs_pass)
         };
         let mut floor = self.compute_floor(effort.query_count.into());
