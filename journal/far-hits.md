@@ -56,12 +56,62 @@ Recall and mean thousands of codes at `k` = 10:
 | MiniLM, package names | 0.982, 4.8 | 0.985, 11.9 |
 | MiniLM, brand names | 0.943, 5.5 | 0.963, 41 |
 
+## At 19M
+
+The rule above had been fitted at up to 1M. At 19.25M `text` vectors it scanned for 0.9% of the unfiltered queries, 1.5 to 7.5% of those with broad filters and 40% of the unrelated ones.
+That was about 45% of the CPU time of the marketplace's searches, for 0.001 to 0.02 of recall. The figures below are again from one process at the least effort, with 150 to 1,000 queries of each kind, and the
+thresholds were chosen on them.
+
+The excess product of `text` queries reaches 1.6 at every size, and that of series queries in tight categories starts at 2.5. Only if every product has a brand is it 1.1 to 1.5, and then the hits are isolated
+or as near as chance. So the threshold is 2, and stays 0.9 for such hits.
+
+| 19.25M: scans; recall@10; recall@100 | Before | Thresholds alone | With seeds and hard margins |
+|---|---|---|---|
+| Unfiltered | 0.9%; 0.980; 0.975 | 0%; 0.979; 0.975 | 0%; 0.985; 0.983 |
+| Unrelated | 40%; 0.973; 0.970 | 0.5%; 0.958; 0.949 | 0.5%; 0.970; 0.971 |
+| Sum of two queries | 2.5%; 0.961; 0.947 | 0%; 0.959; 0.945 | 0%; 0.982; 0.981 |
+
+The first column assumes that a scan misses nothing. A third of the misses of unrelated queries were among their candidates, which are dense, so a hard traversal re-ranks with 0.7 more standard deviations. It is
+hard after 3 beam widths in place of 6, and keeps 0.98 of the margin in place of 0.92. Together these cost ordinary queries about 15% more traversed codes at `k` = 10, and 50% at 100.
+
+The scan is now that of the [short codes](short-codes.md), about 40 ms at 19M on a loaded machine. It merges the earlier hits, and is distrusted if it has missed a tenth of them: in 512 dimensions it had
+replaced a recall of 0.93 by 0.42. A range with a far radius and a first stage that already shows a foreign query go to the scan without a further traversal.
+
+## Further shapes
+
+| Queries, 100,000 to 400,000 vectors: recall@10; recall@100 | Before | After | By |
+|---|---|---|---|
+| Between two categories | 0.84; 0.82 | 1.00; 0.98 | Seeds |
+| A product of a brand of 90 | 0.87; 0.88 | 0.96; 0.98 | Scattered hits, and one hit with isolation 0.7 |
+| A rare brand under `IP`, norms ±10% | 0.77; 0.97 | 1.00; 1.00 | The excess product, now also with bands |
+| Every product has a brand, and the filter excludes the category | 0.88; 0.975 | 0.99; 1.00 | A far nearest centroid, and hits twice as far |
+| Uniform vectors, with 20 zero vectors linked first | 0.944; 0.984 | 1.00; 1.00 | Three weakly isolated hits, if a scan is cheap |
+
+**Seeds** are about 16 members of each of the 12 nearest cells, chosen by a hash so that all nodes agree. More of either gained at most 0.01. Measuring all centroids takes about 0.1 ms at 19M, so it needs a trigger:
+
+| Trigger | Result |
+|---|---|
+| The query is 1.4 squared radii from the cells of its hits, by their own radius | 0.975: a cell that mixes categories is wide |
+| The same by the typical radius | 0.90 at 50,000 vectors, where most cells still mix clusters |
+| Also whenever the traversal has measured twice as many nodes as there are cells | 0.91: the failing traversals are the short ones |
+| **The last ten hits are nearer to each other than 0.85 of their distance from the query** | 0.98 or more. It fires for 30% of the `text` queries, and 15% of the MiniLM ones. |
+
+I had expected seeds to fix the brand of 90 too. There the traversal does find the brand, but a tenth to a fifth of its products link only to their categories, because their own inserts had converged there.
+
+**Wrong guess: a false alarm in 0.3% of the queries is harmless.** Under Zipf frequencies the first query is 7% of the traffic. Its hits were at 0.43 of a threshold of 0.45 for scattered hits in one graph. In
+another graph, scans took half of all CPU time, presumably for that query. Scattered hits now also need an excess product of 1.4, where it has 0.9.
+
+| Also tried | Result |
+|---|---|
+| A scan whenever the hits are as near as chance and it costs at most 8 times the search | Up to 68% of the filtered queries on real embeddings scanned, for 0.002 |
+| A cell search without a filter, once a traversal has used the unscaled budget | Unrelated queries get 0.988 at `k` = 10 in the same time. The farthest sixth of the ordinary ones get 0.949 in place of 0.940, in three times the time. |
+| A wide search that continues the first | Not built. Wide searches are 0.1% of the marketplace's traffic, and the first is about a fifth of their cost. |
+
 ## What remains
 
-- **The scan is linear.** It reads every code once, and twice if the codes cannot rank the query. Short codes in the order of the cells would make it about 11 times faster. A random vector is a foreign query too.
-- **If every product has a rare brand**, a product's query is no outlier. With a filter that excludes its category it has 0.88, up from 0.63. No observation separated it from an opposed filter on `text`.
+- **The scan is linear**, and a frequent query that needs one pays for it each time. A series query reads about half as many bytes as a scan of all codes.
+- **The farthest sixth of the `text` queries at 19M has 0.94 at `k` = 10.** Their missing neighbors share a rare word with them and lie in other categories. Three more levels give 0.968 for four times the cost, 256 seeded
+  cells 0.942, and a cell search 0.964. [Calibration](stable-calibration.md) raises the effort for them.
 - Brand names on real embeddings miss one or two neighbors each, which no observation predicts well: the best caught 40% of those misses in 5% of the ordinary queries.
-- An independent tester (a model) found three further shapes. Under `IP` with unequal norms, no query counts as foreign. A query between two clusters converges in one of them: 0.82 for two categories, and 0.89 for a category and a
-  brand of 90, where 0.4.0 had turned to exact search. Judging hits of all ranks does not notice that; seeding the traversal from the nearest cells might. It also found that a stored vector's own hit counted as isolated, so hits within a tenth of the background no longer do.
-- A rebuilt replica of 100,000 uniform vectors with 20 zero vectors had 0.959 beside the primary's 0.985, before its own calibration. Presumably its hits link to the zero vectors, which are near every query, and so do not seem isolated.
-- Nothing above 1M was measured.
+- Series queries were not measured above 600,000 vectors. Hits that are near by chance come nearer as an index grows, so the thresholds on the relative distance will catch fewer of them.
+- A search reads at least the vectors of its hits, which is 37 for the marketplace's mix of `k`. With 4 bits for each component it reads two to four times that, and a margin that is smaller by one standard deviation costs hard queries 0.01.

@@ -46,3 +46,19 @@ starts with them, and none is repeated.
 
 The same run measured one frequent query again for each of its samples, because every write changes the graph: 13% of the probes. A result now
 serves for 128 samples. A step has a number of probes instead of a CPU time, which also makes the tests deterministic.
+
+## At 19M
+
+A load of 19.25M vectors ended three levels above the least, which doubles the cost of a cell search, and a minute of traffic did not lower it. In an earlier run the effort of filtered searches had changed 24 times in 14 minutes.
+
+| Cause | Measurement | Change |
+|---|---|---|
+| Only queries could lower what stored vectors had raised, so a long load kept the maximum of its noise | 737 stored probes: the mean is 0.983 at `k` = 100, and the farthest sixteenth has 0.92 | An effort that rests on no query follows the stored vectors |
+| Those few unusual documents decided for all queries | A level removes about a tenth of their misses | Once queries are measured, a group of stored vectors needs only 0.9 |
+| A class at 0.96 to 0.97 is an outlier beside exact scans, and one of its many runs is below 0.95 by chance | By calculation, and in a test with 40 random windows | An outlier must also be significantly below the target, and gets a tolerance of one standard error |
+| A pause was cut to 1 s, and a step took up to that long | 0.3 to 0.4 cores | It is cut to 5 s |
+
+From that load, marketplace searches without writes then brought all four efforts to the least level in three changes, within 4 minutes.
+
+**One group is real.** The farthest sixth of the unfiltered queries has [0.94 at `k` = 10](far-hits.md#what-remains), and reaches 0.95 two or three levels higher. It is wider than the far sixteenth, so it raises all unfiltered
+searches when its sample is significant, and they fall again when it is not. A second search for that sixth would cost more in all, because most of the cost of a level is theirs anyway.

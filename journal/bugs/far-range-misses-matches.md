@@ -15,7 +15,7 @@ The range [judges](../far-hits.md) the hits around its radius, and scans the cod
 
 ## Cost
 
-Such a range reads the code of every document that its filter can accept.
+Such a range reads the short code of every document, or the code of each that a narrow filter can accept.
 
 ## Test
 

@@ -16,7 +16,7 @@ Each search [judges its own hits](../far-hits.md), and is widened or scans. A pr
 
 ## Cost
 
-Such a query reads all codes. The entry on the decision has the cost for other queries.
+Such a query reads all short codes. The entry on the decision has the cost for other queries.
 
 ## Tests
 
