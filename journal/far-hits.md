@@ -72,7 +72,7 @@ or as near as chance. So the threshold is 2, and stays 0.9 for such hits.
 | Sum of two queries | 2.5%; 0.961; 0.947 | 0%; 0.959; 0.945 | 0%; 0.982; 0.981 |
 
 The first column assumes that a scan misses nothing. A third of the misses of unrelated queries were among their candidates, which are dense, so a hard traversal re-ranks with 0.7 more standard deviations. It is
-hard after 3 beam widths in place of 6, and keeps 0.98 of the margin in place of 0.92. Together these cost ordinary queries about 15% more traversed codes at `k` = 10, and 50% at 100.
+hard after 3 beam widths in place of 6, and keeps the whole margin in place of 0.92 of it; the table has 0.98, which missed one more isolated vector in a test. Together these cost ordinary queries about 15% more traversed codes at `k` = 10, and 50% at 100.
 
 The scan is now that of the [short codes](short-codes.md), about 40 ms at 19M on a loaded machine. It merges the earlier hits, and is distrusted if it has missed a tenth of them: in 512 dimensions it had
 replaced a recall of 0.93 by 0.42. A range with a far radius and a first stage that already shows a foreign query go to the scan without a further traversal.

@@ -21,9 +21,8 @@ pub const ESCALATION_FACTOR: u32 = 3;
 const EXPANSIONS_PER_RANKED_VECTOR: usize = 4;
 /// In a larger index, an explicit budget grows with the square root of the node count.
 const BASE_NODE_COUNT: f32 = 250_000.0;
-/// The hard distance margin for up to this many results, as a fraction of the distance margin.
+/// For up to this many results, the hard distance margin is the distance margin.
 const BASE_RESULT_COUNT: f32 = 10.0;
-const HARD_DISTANCE_MARGIN_FRACTION: f32 = 0.98;
 
 /// Returns `base` to the power of `numerator` / 64, for a `numerator` below 64. Unlike `powf`, square
 /// roots give the same bits on every platform.
@@ -53,7 +52,7 @@ impl SearchQuery<'_> {
     /// `scale_to_count`: see `journal/far-queries.md`.
     pub(super) fn get_hard_distance_margin(&self) -> f32 {
         let ratio = (self.result_count as f32 / BASE_RESULT_COUNT).max(1.0);
-        HARD_DISTANCE_MARGIN_FRACTION * self.distance_margin * compute_power(ratio, 11)
+        self.distance_margin * compute_power(ratio, 11)
     }
 
     /// Returns the query whose budgets give a hard search the same recall among `live_count` nodes.
@@ -172,7 +171,7 @@ mod tests {
 
     #[test]
     fn lower_the_hard_distance_margin_less_than_the_distance_margin_for_more_results() {
-        for (result_count, expected) in [(10, [0.26, 0.255]), (100, [0.131, 0.191])] {
+        for (result_count, expected) in [(10, [0.26, 0.26]), (100, [0.131, 0.195])] {
             let query = QUERY.scale_to_count(result_count);
             let distance_margins = [query.distance_margin, query.get_hard_distance_margin()];
             assert_eq!(
