@@ -9,9 +9,8 @@ pub const CONSENSUS: Role = Role("consensus", Commit, Fixed(2));
 /// One plans and proposes batches of writes, and the others help with a large one. As a member of
 /// their pool, it need not wait for one to wake, or to get a core from a search.
 pub const PIPELINE: Role = Role("pipeline", Commit, PerWorkers(1));
-/// Neighbor searches for the next batch, whose plan waits for those that have begun. They leave up to
-/// two cores to the serial stages, which would otherwise run at half speed after every stall.
-pub const LOOKAHEAD: Role = Role("lookahead", Commit, PerCore(|n| n - (n / 4).min(2)));
+/// Neighbor searches for the next batch, whose plan waits for those that have begun.
+pub const LOOKAHEAD: Role = Role("lookahead", Commit, PerWorkers(1));
 /// Waits for each batch to be committed and applied, and answers its writes.
 pub const REPLIER: Role = Role("replier", Commit, Fixed(1));
 /// Writes and fsyncs the log.

@@ -1,4 +1,4 @@
-//! The threads that search the neighbors of queued vectors while the pipeline is busy
+//! The threads, one per core, that search the neighbors of queued vectors while the pipeline is busy
 //! with the preceding batch.
 //!
 //! They are not part of the rayon pool, where a job of the pipeline would wait behind their searches.
