@@ -21,8 +21,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Slots that one task hashes: about 50 µs of work.
 const TASK_SLOT_COUNT: usize = 4096;
-/// Vectors that one task encodes: up to 100 µs of work.
-const TASK_INSERT_COUNT: usize = 16;
+/// The vectors that one task may have to encode: about 300 µs of work, which is worth waking a thread.
+const TASK_VECTOR_BYTES: usize = 96 << 10;
 
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
 pub(crate) struct CodeDigests {
@@ -184,10 +184,11 @@ impl PlannedGraph<'_> {
                 digests.count_slot(view, node.0, true, |codes| hash_insert(codes, index));
                 digests
             };
+        let vector_bytes = inserts.first().map_or(1, |(_, vector)| vector.len().max(1));
         let insert_digests = (inserts
             .par_iter()
             .enumerate()
-            .with_min_len(TASK_INSERT_COUNT))
+            .with_min_len(TASK_VECTOR_BYTES.div_ceil(vector_bytes)))
         .fold(CodeDigests::default, count_insert)
         .reduce(CodeDigests::default, CodeDigests::add_digests);
         let recoded_digest =
