@@ -14,7 +14,7 @@ use vecgraft_memory::prefetch_to_second_level;
 /// The segments that `prefetch_segments` should get at once.
 pub const PREFETCH_SEGMENT_COUNT: usize = 32;
 /// Few rows reach a later operand of a conjunction.
-pub(crate) const MAX_PREFETCHED_OPERAND_COUNT: usize = 2;
+const MAX_PREFETCHED_OPERAND_COUNT: usize = 2;
 
 /// Each reads only what the earlier ones have requested.
 #[derive(Clone, Copy)]

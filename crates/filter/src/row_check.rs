@@ -7,14 +7,12 @@ use crate::field_types::ValueCheck;
 use crate::fingerprint::{NO_TERM, SEVERAL_TERMS};
 use crate::index::FilterIndex;
 use crate::predicate::Predicate;
-use crate::prefetch::MAX_PREFETCHED_OPERAND_COUNT;
 use crate::reader::{IndexReader, find_listed_rows};
 use crate::segment_rows::SEGMENT_ROW_COUNT;
 use crate::term::Term;
 use crate::term_set::TermSet;
 use smallvec::SmallVec;
 use std::ops::ControlFlow;
-use vecgraft_memory::prefetch_to_second_level;
 use vecgraft_model::FieldKind;
 
 /// Bit `n` stands for the row at index `n` of a group.
@@ -25,25 +23,6 @@ const MAX_LOOKUP_TERM_COUNT: usize = 32;
 const MAX_COPIED_BYTES: usize = 256 << 10;
 
 impl CompiledFilter {
-    /// Starts loading the first column values that `retain_matches` reads for `row`.
-    #[inline]
-    pub fn prefetch_row(&self, index: &FilterIndex, row: u32) {
-        for predicate in self
-            .root
-            .get_conjuncts()
-            .iter()
-            .take(MAX_PREFETCHED_OPERAND_COUNT)
-        {
-            let predicate = predicate.get_operands().first().unwrap_or(predicate);
-            if let Predicate::Terms { field_index, .. } | Predicate::Numeric { field_index, .. } =
-                predicate
-                && let Some(address) = index.read_field(*field_index).find_address(row)
-            {
-                prefetch_to_second_level(address);
-            }
-        }
-    }
-
     /// Keeps, in order, those of `items` whose row is a member that matches.
     pub fn retain_matches<Item: Copy>(
         &self,

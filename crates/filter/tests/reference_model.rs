@@ -260,9 +260,6 @@ fn check_filter(
     assert_eq!(actual_matches, expected_matches, "{filter:?}");
     let mut listed_rows = Vec::new();
     compiled.prefetch_segments(index, 0..PREFETCH_SEGMENT_COUNT);
-    [0, ROWS.start, ROWS.end, u32::MAX]
-        .into_iter()
-        .for_each(|row| compiled.prefetch_row(index, row));
     for segment_index in 0..index.get_segment_count() {
         compiled.append_matches(reader, segment_index, |row| row, &mut listed_rows);
     }

@@ -123,12 +123,6 @@ impl<'a, 'b, 'c> MatchFilter<'a, 'b, 'c> {
 }
 
 impl NodeFilter for MatchFilter<'_, '_, '_> {
-    #[inline]
-    fn prefetch_node(&self, node: SlotIndex) {
-        let plan = self.matches.plan;
-        (plan.node_filter.iter()).for_each(|index| plan.filter.prefetch_row(index, node.0));
-    }
-
     /// After an interruption the nodes stay accepted, which ends a traversal soon.
     fn retain_nodes(&mut self, nodes: &mut Vec<SlotIndex>) {
         self.run_step(|filter| {

@@ -406,6 +406,10 @@ impl SearchTask<'_> {
         // Without this pause the distance margin would first widen the beam over a whole group.
         let mut budget = std::mem::replace(&mut traversal.beam.limits.max_expansion_count, width);
         let (mut ending, min_budget) = (self.expand_nodes(traversal, probe), budget / 4);
+        // A coarse traversal can cost more than the method that is about to replace this one.
+        if ending == Ending::Exhausted && self.lacks_matches(traversal) {
+            return Ending::Abandoned;
+        }
         for is_paused in [true, false] {
             // Both traversals draw on one budget, but neither can starve the other.
             let expanded_count = traversal.expanded_nodes.len();

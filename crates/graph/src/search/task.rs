@@ -4,7 +4,6 @@ use super::ranking::compare_neighbors;
 use super::{Neighbor, NodeFilter, RowReader, SearchQuery, TraversalLimits};
 use crate::graph::{Graph, View};
 use crate::norm_bands::NormBand;
-use std::cell::RefCell;
 use vecgraft_model::SlotIndex;
 
 #[derive(Clone, Copy)]
@@ -17,27 +16,13 @@ pub(super) struct SearchTask<'a> {
     pub query: SearchQuery<'a>,
     /// Set only if there are `bands`.
     pub query_norm: f32,
-    pub filter: Option<&'a dyn SharedFilter>,
+    pub filter: Option<SharedFilter<'a>>,
     /// They apply only with a `filter`.
     pub limits: TraversalLimits,
 }
 
-/// A [`NodeFilter`] that the copies of a task share.
-pub(super) trait SharedFilter {
-    fn prefetch_node(&self, node: SlotIndex);
-
-    fn retain_nodes(&self, nodes: &mut Vec<SlotIndex>);
-}
-
-impl<Filter: NodeFilter> SharedFilter for RefCell<&mut Filter> {
-    fn prefetch_node(&self, node: SlotIndex) {
-        self.borrow().prefetch_node(node);
-    }
-
-    fn retain_nodes(&self, nodes: &mut Vec<SlotIndex>) {
-        self.borrow_mut().retain_nodes(nodes);
-    }
-}
+/// Like [`NodeFilter::retain_nodes`].
+type SharedFilter<'a> = &'a dyn Fn(&mut Vec<SlotIndex>);
 
 impl SearchTask<'_> {
     /// Lists the live nodes that the query does not exclude.
@@ -53,13 +38,12 @@ impl NodeFilter for SearchTask<'_> {
     #[inline(always)]
     fn prefetch_node(&self, node: SlotIndex) {
         self.rows.prefetch_state(node.0);
-        (self.filter).inspect(|filter| filter.prefetch_node(node));
     }
 
     #[inline(always)]
     fn retain_nodes(&mut self, nodes: &mut Vec<SlotIndex>) {
-        if let Some(filter) = self.filter.filter(|_| !nodes.is_empty()) {
-            filter.retain_nodes(nodes);
+        if let Some(retain_matches) = self.filter.filter(|_| !nodes.is_empty()) {
+            retain_matches(nodes);
         }
         if self.view.header.counts.dead_count > 0 {
             nodes.retain(|node| self.rows.is_live(node.0));
@@ -113,8 +97,8 @@ impl Results<'_> {
         neighbors.dedup_by_key(|neighbor| neighbor.node);
         nodes.clear();
         nodes.extend(neighbors.iter().map(|neighbor| neighbor.node));
-        if let Some(filter) = self.task.filter {
-            filter.retain_nodes(nodes);
+        if let Some(retain_matches) = self.task.filter {
+            retain_matches(nodes);
         }
         let is_accepted = |neighbor: &Neighbor| nodes.binary_search(&neighbor.node).is_ok();
         // A node has two distances if its slot is reused during a search.

@@ -32,7 +32,7 @@ const CANDIDATE_COST: f64 = 25.0;
 
 /// At the reference effort, a cell search typically reads this many times √matches. Its first test of
 /// convergence follows the second multiple.
-const TYPICAL_MATCHES_PER_ROOT: f64 = 160.0;
+const TYPICAL_MATCHES_PER_ROOT: f64 = 200.0;
 const FIRST_MATCHES_PER_ROOT: f64 = 24.0;
 const REFERENCE_EFFORT: f64 = 64.0;
 const REFERENCE_RESULT_COUNT: f32 = 10.0;

@@ -102,7 +102,7 @@ impl Graph {
             RefCell::new(filter),
         );
         let task = &SearchTask {
-            filter: Some(&filter),
+            filter: Some(&|nodes| filter.borrow_mut().retain_nodes(nodes)),
             limits: limits.into(),
             ..self.create_task(&view, bands.as_deref(), query)
         };

@@ -112,6 +112,14 @@ impl SearchTask<'_> {
         }
     }
 
+    /// Returns whether an unfinished traversal has met so few matches that it is to be abandoned.
+    pub(in crate::search) fn lacks_matches(&self, traversal: &Traversal) -> bool {
+        self.filter.is_some() && {
+            let ranks = Ranks::from_traversal(traversal, self.query);
+            self.should_abandon(traversal, ranks, Ending::Exhausted)
+        }
+    }
+
     fn should_abandon(&self, traversal: &Traversal, ranks: Ranks, ending: Ending) -> bool {
         let (beam, width) = (&traversal.beam, self.query.get_beam_width());
         let (remaining_factor, rank) = match ending {
