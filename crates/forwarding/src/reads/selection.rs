@@ -19,7 +19,7 @@ const KNOWN_LATENCY_HALF_LIFE: Duration = Duration::from_secs(5);
 /// fewer it would tell more of the last searches than of the node.
 const MAX_SAMPLE_COUNT: f32 = 32.0;
 /// An average includes a sample of zero with this weight, which does not decay.
-const ZERO_SAMPLE_WEIGHT: f32 = 0.1;
+const ZERO_SAMPLE_WEIGHT: f32 = 0.25;
 /// A sample counts as at most this multiple of the average, plus `MIN_SAMPLE_LIMIT`. One costly read
 /// then does not divert the traffic from its node.
 const MAX_SAMPLE_RATIO: f32 = 4.0;
@@ -383,7 +383,10 @@ mod tests {
                 let estimator = &mut senders[sender_index][node_index];
                 estimator.finish_batch(batch, 1, Duration::ZERO, time);
                 let idle_time = *idle_times[node_index].iter().min().unwrap();
-                estimator.record_queue_delay(idle_time - time, time);
+                // With an odd seed, nodes report no queue.
+                if seed.is_multiple_of(2) {
+                    estimator.record_queue_delay(idle_time - time, time);
+                }
             }
             let sender_index = random.random_range(0..SENDER_COUNT);
             let estimators = &mut senders[sender_index];
@@ -569,6 +572,6 @@ mod tests {
             |position, age| (estimator.estimate_cost(Position(position), start_time + age)).total;
         assert!(get_total(5, wait) < 0.001);
         assert!(get_total(6, wait) > 0.005);
-        assert!(get_total(6, 15 * HALF_LIFE) < 0.001);
+        assert!(get_total(6, 10 * HALF_LIFE) < 0.001);
     }
 }

@@ -309,6 +309,25 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn keep_the_progress_of_exactly_16_waiting_searches() {
+        let (admission, counts) = (Arc::new(Admission::new(1)), Arc::<Counts>::default());
+        let state = &admission.event_loops[0];
+        let queues = [&state.medium_class_queue, &state.long_class_queue];
+        let _turns = queues.map(|queue| queue.try_take_turn(super::PERMITS_PER_CORE));
+        let start_search = |_| run_endless_search(admission.clone(), None, counts.clone());
+        let _searches = JoinSet::from_iter((0..20).map(start_search));
+        while queues
+            .iter()
+            .map(|queue| queue.get_waiter_count())
+            .sum::<u32>()
+            < 20
+        {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(counts.discard_count.load(Relaxed), 4);
+    }
+
+    #[tokio::test]
     async fn discard_the_progress_of_a_waiting_search_once_writes_outweigh_it() {
         let (admission, counts) = (Arc::new(Admission::new(1)), Arc::<Counts>::default());
         let state = &admission.event_loops[0];
