@@ -38,6 +38,30 @@ an idle one: a bare loop took 7 ns for each sequential cache line, and 11 to 22 
 | A margin of 1.5 or 2.6 in place of 2 | Within 3%. The lower one cost up to 0.007 of the recall on MiniLM, so it is 2.4. |
 | Steps of up to 1,024 cells in place of 256 | 15% slower, as they overshoot |
 | Testing pages with 2 matches in place of 5; a longer prefetch distance; other weights of the radius in the order of cells | No gain |
+| Compaction of the pages, which were 63% full after a bulk load | 5,787 pages in place of 7,474, at 300,000 |
+| A scan of all cells reads the far ones in the order of their pages | 44 to 31 ms. A bare loop took 4.6 ns for a line in long runs, 7 in runs of a cell, and 10.5 in runs of a page. |
+| That scan is refuted by the estimate of its middle candidate, not by the worst case of its last | 0% to 4% of the unrelated queries in place of about half |
+| A tolerance of 0.12 in place of 0.08 | 20% to 25% faster, but recall@100 on MiniLM fell to 0.975. Not kept. |
 
-At a fixed tolerance, recall@100 of filters of 20% fell from 0.972 at 3M to between 0.961 and 0.966 at 19.25M. The wider ranking margin makes up for that. From 4M matches on, the tolerance falls with their eighth root, which is
-extrapolated from these two sizes. A tolerance of 0.12 in place of 0.08 saved 20% to 25%, but lowered recall@100 on MiniLM to 0.975, so it stays.
+## Results
+
+5M × 128 on an idle machine, as medians of three alternating runs of 200 queries: mean milliseconds (recall). "After" includes the faster selection by sketches, and precedes the last change of the
+[tolerance](bugs/filtered-recall-falls-with-size.md), which lowers it by 8% for the filters of 20%.
+
+| Filter | `k` = 10: before | After | `k` = 100: before | After |
+|---|---|---|---|---|
+| Opposed 5% | 4.2 (0.984) | 3.0 (0.990) | 6.6 (0.978) | 5.1 (0.992) |
+| Opposed 20% | 5.8 (0.973) | 3.5 (0.986) | 7.9 (0.967) | 5.7 (0.985) |
+| Conjunction 5% | 7.8 (0.978) | 5.2 (0.983) | 9.1 (0.975) | 5.8 (0.988) |
+| Conjunction 20% | 8.4 (0.975) | 4.6 (0.982) | 10.0 (0.964) | 7.1 (0.983) |
+
+So the gain is 1.3 to 1.8 times with half of the misses, not the prototype's 3. On 500,000 MiniLM embeddings it is at most 1.4, and on 300,000 of them with unequal norms 1.3 to 2.7 under `L2` and `IP`.
+There, short codes lose up to 0.013 of the recall, and 0.967 was the least. A restart of 5M took 2.6 to 3.0 s in place of 2.3 to 3.1.
+
+## What stands in the way
+
+- **The cells say little about far matches.** An opposed filter of 20% reads about 500,000 of its 3.85M matches: 13,000 pages, or 15 MB. At 4.6 to 10 ns a line that alone is 1.1 to 2.3 ms.
+- **Random lines cost more than the pages:** about 20,000 survivors and members of sparse pages, two lines each, and 30,000 link targets. Pages were a sixth of the time.
+- **The scan of all cells is linear**, and within 1.2 times of the bare loop: 360 MB at 19.25M. By calculation, half of the signs would do for an ordinary query, and not for a far one.
+- A new quantizer encodes all short codes within one `apply`. That was not timed.
+- The NEON kernel has not been run.

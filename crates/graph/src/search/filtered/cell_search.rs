@@ -24,7 +24,7 @@ const ROUND_GROWTH: f64 = std::f64::consts::SQRT_2;
 const EXPANSIONS_PER_ROOT: usize = 3;
 /// Among more matches than this, a doubling of the work finds a smaller part of the missing ones, so fewer
 /// candidates may be replaced: by the eighth root of the ratio.
-const REFERENCE_MATCH_COUNT: f32 = 4_000_000.0;
+const REFERENCE_MATCH_COUNT: f32 = 500_000.0;
 /// The last doubling of the work must have found none of this many nearest matches.
 const STABLE_HIT_COUNT: usize = 10;
 /// A cell search costs far more than its vector reads, so it ranks with a wider margin than a traversal.
