@@ -109,9 +109,11 @@ another graph, scans took half of all CPU time, presumably for that query. Scatt
 
 ## What remains
 
-- **The scan is linear**, and a frequent query that needs one pays for it each time. A series query reads about half as many bytes as a scan of all codes.
+- **The scan is linear**, and a frequent query that needs one pays for it each time. A series query at 300,000 reads half as many bytes as a scan of all codes.
 - **The farthest sixth of the `text` queries at 19M has 0.94 at `k` = 10.** Their missing neighbors share a rare word with them and lie in other categories. Three more levels give 0.968 for four times the cost, 256 seeded
   cells 0.942, and a cell search 0.964. [Calibration](stable-calibration.md) raises the effort for them.
 - Brand names on real embeddings miss one or two neighbors each, which no observation predicts well: the best caught 40% of those misses in 5% of the ordinary queries.
+- An independent tester (a model) found two shapes that seeds do not serve, both as before. Among 800,000 vectors, a query between a cluster of 15 and one of 3,000 has 0.62 to 0.76: presumably no centroid shows a
+  cluster that is smaller than a cell. Random queries among 150 clusters of 400,000 × 32 have 0.92 at `k` = 100: presumably one or two clusters fill the 12 seeded cells.
 - Series queries were not measured above 600,000 vectors. Hits that are near by chance come nearer as an index grows, so the thresholds on the relative distance will catch fewer of them.
 - A search reads at least the vectors of its hits, which is 37 for the marketplace's mix of `k`. With 4 bits for each component it reads two to four times that, and a margin that is smaller by one standard deviation costs hard queries 0.01.

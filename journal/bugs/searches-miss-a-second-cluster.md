@@ -1,6 +1,6 @@
 # A search trusted the hits of one cluster, and missed another
 
-Found by an independent tester (a model), whose part was the fixes of recall.
+Found by an independent tester (a model), whose part was the fixes of recall. **Partly fixed:** [two shapes remain](../far-hits.md#what-remains), a second cluster that is smaller than a cell, and many large ones at equal distances.
 
 **How it showed.** A query for the sum of two categories got 0.82 at `k` = 10 and 0.77 at 100, as in 0.4.0. One for a product of a brand of 90
 got 0.89, where 0.4.0 turned to exact search and got 0.98. Under `IP` with norms that vary by 10%, queries for a rare brand got 0.81.
