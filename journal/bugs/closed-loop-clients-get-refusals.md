@@ -10,6 +10,8 @@ so requests that arrived during a long wait did not count. At 16,000 searches/s,
 
 **Fix.** Each connection counts its own unanswered searches as they arrive, and nothing else counts. Growth must exceed an eighth of a sample's answers.
 
+**What remains.** At load averages above 200, two of three runs still had refusals, by the router. In the one that was examined they began at the start, when its backlog built up, and the refused clients then returned as gradually as an open loop.
+
 **Cost.** A node no longer refuses routed searches unless its own clients overload it. The router does.
 
 **Tests.** `count_no_search_that_another_process_has_sent`, `count_the_searches_of_connections_without_the_longest_pipeline` and `take_no_fluctuation_of_the_backlog_at_a_high_rate_for_an_overload`.

@@ -16,7 +16,7 @@ A severe overload is checked after 2, 4 and then every 8 s.
 | The newest first, with 1,024 events | No client is turned away, and 0.25 to 0.33 |
 | 192 events, and 256 connections for each poll | 0.05: the requests of new connections filled the polls |
 | 176 events | 0.19: refusals became too slow, and clients timed out again |
-| **256 events** | 0.29 to 0.58. With link-time optimization on a quieter machine, 0.46, 0.62 and 0.67. |
+| **256 events** | 0.29 to 0.65, and 0.09 at a load average of 470. With link-time optimization on a quieter machine, 0.46, 0.62 and 0.67. |
 
 **What remains.** These clients offer seven times the capacity or more. A refusal takes 30 to 45 µs, half of it in the kernel, and 11,000 each second are needed to reply within their timeout. So a third to a half of the core is lost.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The primary's cost was its latency plus 6 ms. One search of 15 ms raised a replica's average by more than that. Nothing limited the cores that routed searches took on a voter.
 
-**Fix.** [Roles are ranked by their waits, and a voter offers only its spare cores](../routing-by-spare-capacity.md). The primary's share in that case is now about 1%.
+**Fix.** [Roles are ranked by their waits, and a voter offers only its spare cores](../routing-by-spare-capacity.md). The primary's share in that case is now 5 to 7%.
 
 **Cost.** A voter whose writes use all of its cores runs routed reads on one event loop. No message changed.
 
