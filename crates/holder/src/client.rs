@@ -16,7 +16,7 @@ use tokio::sync::mpsc::unbounded_channel;
 use tokio::task::unconstrained;
 use tokio::time::timeout;
 use vecgraft_model::LogIndex;
-use vecgraft_state::holders::{VectorHolders, VectorRequest, VectorVersion};
+use vecgraft_state::holders::{FetchPermit, VectorHolders, VectorRequest, VectorVersion};
 use vecgraft_state::table::Table;
 use vecgraft_suspension::{is_in_job, suspend_until};
 use vecgraft_transport::Transport;
@@ -263,15 +263,15 @@ impl VectorHolders for HolderClient {
         &self,
         table: &Table,
         versions: &[(usize, VectorVersion)],
-    ) -> Option<Vec<bool>> {
+    ) -> Option<(Vec<bool>, FetchPermit)> {
         let requests = self.recent_requests.read();
-        let requests = requests.as_ref()?;
-        let is_initial =
-            requests.is_initial_request(versions.len() * table.vectors.get_vector_bytes());
-        let is_popular = |slot| is_initial || requests.record_request(table.id, slot);
-        Some(Vec::from_iter(
-            versions.iter().map(|(_, own)| is_popular(own.node_slot)),
-        ))
+        let slots = versions.iter().map(|(_, own)| own.node_slot);
+        let (flags, permit) = (requests.as_ref()?).select_vectors(
+            table.id,
+            slots,
+            table.vectors.get_vector_bytes(),
+        )?;
+        Some((flags, Box::new(permit)))
     }
 
     fn get_overwriting_index(&self) -> LogIndex {

@@ -41,6 +41,9 @@ pub struct VectorQuery {
     pub vector: Bytes,
 }
 
+/// Counts selected vectors as in flight until it is dropped.
+pub type FetchPermit = Box<dyn Send>;
+
 /// The channel to the holders.
 pub trait VectorHolders: Send + Sync {
     /// Blocks until a holder returns one item for each of `request.versions`, concatenated: a
@@ -53,7 +56,7 @@ pub trait VectorHolders: Send + Sync {
         &self,
         _table: &Table,
         _versions: &[(usize, VectorVersion)],
-    ) -> Option<Vec<bool>> {
+    ) -> Option<(Vec<bool>, FetchPermit)> {
         None
     }
 
@@ -96,7 +99,7 @@ impl AbsentVectors {
         query: &[u8],
         mut visit: impl FnMut(usize, f32),
     ) -> Result<(), CommandError> {
-        if let Some(popular) = self.take_popular_vectors(store, table) {
+        if let Some((popular, _permit)) = self.take_popular_vectors(store, table) {
             let mut exact_query = ExactQuery::default();
             exact_query.set_vector(table.options.metric, table.options.format, query);
             popular.fetch_vectors(store, table, |index, vector| {
@@ -112,11 +115,16 @@ impl AbsentVectors {
         Ok(())
     }
 
-    fn take_popular_vectors(&mut self, store: &Store, table: &Table) -> Option<Self> {
+    fn take_popular_vectors(
+        &mut self,
+        store: &Store,
+        table: &Table,
+    ) -> Option<(Self, FetchPermit)> {
         let holders = store.holders.get().filter(|_| !self.versions.is_empty())?;
-        let mut flags = (holders.select_popular_vectors(table, &self.versions)?).into_iter();
+        let (flags, permit) = holders.select_popular_vectors(table, &self.versions)?;
+        let mut flags = flags.into_iter();
         let versions = Vec::from_iter(self.versions.extract_if(.., |_| flags.next() == Some(true)));
-        (!versions.is_empty()).then_some(Self { versions })
+        (!versions.is_empty()).then_some((Self { versions }, permit))
     }
 
     /// Calls `visit(index, vector)` with each vector, after checking and installing it.
