@@ -43,6 +43,7 @@ product as it is.
 - [Compressing the first stage](wire-compression.md)
 - [The critical path of a sync with fields](sync-critical-path.md)
 - [Documents that any node can supply](documents-by-key-range.md)
+- [What limited a swarm at full size](swarm-injection.md)
 
 ## Writes
 
@@ -63,6 +64,7 @@ product as it is.
 - [Unindexed fields in slots of vector tables](payload-slots.md)
 - [Pruning on interleaved codes](graph-pruning.md)
 - [Where a key's version lives](versioned-writes.md)
+- [Fifteen thousand writes a second on eight cores](write-cpu.md)
 
 ## Searches
 
@@ -98,6 +100,8 @@ product as it is.
 - [Costly searches run one after another, and begin again after a long wait](age-of-searches.md)
 - [Stems of the current Snowball, for new indexes only](current-stems.md)
 - [A search judges its own hits](far-hits.md)
+- [Selecting, listing and checking the matches of a filter](filter-matches.md)
+- [Short codes in the order of the cells](short-codes.md)
 
 ## Storage
 
@@ -132,6 +136,7 @@ product as it is.
 - [Every KNN search runs on its event loop, in slices](searches-on-event-loops.md)
 - [Reserving the keys of routed writes](key-reservations.md)
 - [The allocator counts the memory of reads](read-memory.md)
+- [A read goes to a role by its wait, and to a node by a slow average](routing-by-spare-capacity.md)
 
 ## Testing and measuring
 
@@ -152,6 +157,7 @@ product as it is.
 - [Runs of versions 0.1.0 and 0.2.0, and their missed targets](runs-of-earlier-versions.md)
 - [Baseline: 0.3.0 (dccea1b) on the marketplace workload](marketplace-baseline.md)
 - [Where the time goes: the main job at full size, on commit a2431159](full-size-0.4.0.md)
+- [The main job at full size, in 0.5.0](full-size-0.5.0.md)
 
 ## Bugs
 

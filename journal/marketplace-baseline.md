@@ -53,3 +53,34 @@ primary and one for the replica, on loopback, with 1,000 churn writes/s and 100 
 | Search p50; p99 | 5.3 ms (2.8–34); 61 ms (35–406) |
 | A new replica's first answer; runs in which it held | 1.9 s (1.7–2.0); 3 of 3 |
 | Highest field-only; churn writes/s | 64,500 (60,200–70,900); 4,780 (4,220–5,090) |
+
+## 0.4.0 against the first version
+
+`scripts/compare_binaries.py` at 500,000 × 768 with `--sections search write sync`, on a 32-core EPYC. Commit d06f6cdc ran once, after two runs of 42c0387.
+The searches are not at equal recall: those of the first version miss 0.95.
+
+| Measure | 0.4.0 | First version |
+|---|---|---|
+| A saturated primary under churn, searches/s | 4,760 | 3,080 and 3,400 |
+| Writes/s meanwhile | 13,500 | 5,430 and 6,940 |
+| Recall@10; recall@100 of the worst kind of search | 0.985; 0.991 | 0.90; 0.85 and 0.90; 0.84 |
+| p99 at 2,000 searches/s under churn, ms | 28 | 141 and 129 |
+| Bulk load, documents/s | 20,500 | 18,200 |
+| Highest churn; field-only updates/s | 22,900; 196,000 | 22,600; 177,000 and 19,900; 182,000 |
+| p99 of churn; of price writes, ms | 48; 17 | 101; 68 and 130; 82 |
+| A new replica's first answer, s | 1.2 | 3.2 and 3.1 |
+| It then held its rate and lag | **No** | In both runs |
+| Its search p99, ms | 346 | 152 and 242 |
+| Write p99 during the sync, ms | 420 | 2,420 and 2,230 |
+
+## Filters of 0.4.0 at 3M × 768
+
+Broad filters that exclude the query's region cost the most. These are p50 and p99 in ms from `vecgraft bench filters --seconds 0.7`, with K = 10, 8 connections and no writes.
+Without a filter they are 0.59 and 13. The target is a p99 of 3 ms, and at most 10 ms, at 20M × 128 under writes.
+
+| [Filter](../docs/benchmarking.md#filters-and-ranges) | 0.01% match | 1% | 20% |
+|---|---|---|---|
+| `price` | 0.28; 0.42 | 2.1; 6.2 | 0.89; **22** |
+| `correlated` | 0.27; 0.39 | 0.80; 7.3 | 0.76; **20** |
+| `distant` | 0.28; 0.40 | 4.2; 6.2 | 14; **40** |
+| `conjunction` | 0.41; 0.57 | 4.9; 8.9 | 20; **55** |

@@ -308,5 +308,18 @@ released or checked; the commit after it restores 5ac28ac.
 - [`verify --delete-damaged` deleted a block that a new backup had repaired](verify-deletes-repaired-block.md)
 - [A routed write hid that an earlier one was abandoned](write-hides-abandoned-write.md)
 - [`FT.TAGVALS`, `FIRST_VALUE` and `FT.CREATE` were refused below their limits](wrong-refusals-of-small-results.md)
-- [After a burst of writes, the second stage stops yielding to the stream](burst-suspends-stream-priority.md) (open)
+- [After a burst of writes, the second stage stops yielding to the stream](burst-suspends-stream-priority.md)
 - [A search trusts the hits of one cluster, and misses another](searches-miss-a-second-cluster.md) (open)
+- [A router's closed-loop clients were refused, and an overload went undetected](closed-loop-clients-get-refusals.md)
+- [New replicas in disk mode add little capacity until they have all vectors](disk-replicas-add-no-capacity.md)
+- [The effort of a large index followed noise](effort-follows-noise.md)
+- ["Not in my category" missed the query's brand if every product had one](exclusion-filter-misses-brands-of-all-products.md)
+- [The recall of opposed filters fell with the size of the index](filtered-recall-falls-with-size.md)
+- [A hard topic made frequent searches exact, and the cluster collapsed (open)](hard-topic-makes-searches-exact.md)
+- [Popular vectors fill a slow link](popular-vectors-fill-slow-link.md)
+- [A rebuilt replica trailed its primary on uniform vectors](rebuilt-replica-trails-on-uniform-vectors.md)
+- [Clients that reconnect after a timeout got few answers](reconnecting-clients-collapse-goodput.md)
+- [The router gave the primary searches while replicas idled](routed-searches-load-primary.md)
+- [Searches took the cores that writes needed](searches-take-cores-of-writes.md)
+- [A range around the mean of the data missed matches](short-codes-miss-ranges-near-the-mean.md)
+- [Two syncs that did not end in time](unexplained-syncs.md)
