@@ -63,8 +63,8 @@ After B, the twelve replicas answered 19,850 of 20,000 searches/s within 250 ms 
 After C, the same measurement [collapsed to 250/s](bugs/hard-topic-makes-searches-exact.md).
 
 Without searches, B's first primary took 15,000 writes/s for 150 s, through a sweep, with a quarter of its cores idle. The p50 was 24 ms and the
-p99 1.4 s, which includes 30 s with 30% stolen. C's primary spent 3.5 cores on `lookahead`, where B's spent 1.8. Whether the machine or the
-commits between them explain that is not known. The second voter of C, as the primary, spent 3.1.
+p99 1.4 s, which includes 30 s with 30% stolen. C's primary spent 3.5 cores on `lookahead`, where B's spent 1.8. At 3M, side by side on one machine, both commits
+spent the same within 4% in two runs, so the machine is the likely cause. But the second voter of C, as the primary, spent 3.1 cores at 17,500 writes/s.
 
 All runs together took 84 core-hours.
 

@@ -17,4 +17,4 @@ minutes after it had appeared. Its level was not observed. The share of exact se
 What is missing is a measured level between the two: the scan of cells, merged with the traversal. It must not enter `WIDEST_LEVELS`, whose misses
 `find_outlier_groups` leaves out so that a few queries cannot raise the effort of all. A frequent query could instead keep its missed nodes, as `FrequentQuery` does.
 
-**Test.** None yet.
+**Test.** `avoid_exact_searches_in_a_topic_that_all_traversals_miss`, which is expected to fail: 11 of 1,024 sampled queries suffice.

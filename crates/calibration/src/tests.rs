@@ -391,6 +391,26 @@ fn raise_the_level_only_within_a_hard_topic() {
 }
 
 #[test]
+#[should_panic = "the topic's searches read all vectors"]
+// Expected to fail: no level lies between the widest traversal and an exact search.
+fn avoid_exact_searches_in_a_topic_that_all_traversals_miss() {
+    const TRAVERSAL_LEVEL_COUNT: usize = 14;
+    let easy = create_measurements(1024, 0, 0.0);
+    let hard = create_measurements(1, TRAVERSAL_LEVEL_COUNT, 1.0)[0];
+    let topic_sketches = generate_sketches(1024, 1.0);
+    let mut evidence = create_evidence(&easy, &easy);
+    for index in (0..1024).step_by(100) {
+        evidence.queries[index] = (hard, &topic_sketches[index]);
+        evidence.traffic[index] = (hard, &topic_sketches[index], 1);
+    }
+    let effort = evidence.select_effort(None).unwrap();
+    assert!(
+        effort.hard_topics[0].levels.beam < EXACT_LEVEL,
+        "the topic's searches read all vectors"
+    );
+}
+
+#[test]
 fn rarely_find_a_topic_in_uniform_traffic() {
     let mut random = SmallRng::seed_from_u64(0);
     let has_topic = |_: &u32| {
