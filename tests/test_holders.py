@@ -157,7 +157,19 @@ def test_keep_the_popular_vectors_of_a_holder_on_disk(cluster, storage):
     queries = catalog.create_vectors(np.random.default_rng(3), 6)
     searches = [build_knn_command(10, query, knn_options="EF_RUNTIME 40") for query in queries]
     expected = list_hits(primary, searches)
-    assert list_hits(replica, searches[:5]) == expected[:5]
+
+    # A search that begins before the replica knows its holder's storage mode requests distances.
+    def has_kept_vectors():
+        assert list_hits(replica, searches[:5]) == expected[:5]
+        primary.pause()
+        try:
+            return list_hits(replica, searches[:5]) == expected[:5]
+        except redis.BusyLoadingError:
+            return False
+        finally:
+            primary.resume()
+
+    wait_until(has_kept_vectors, "the vectors of five searches on the replica")
     primary.kill()
     assert list_hits(replica, searches[:5]) == expected[:5]
     with pytest.raises(redis.BusyLoadingError, match="vectors that are on other nodes"):
