@@ -1,20 +1,24 @@
-# A hard topic made frequent searches exact, and the cluster collapsed (open)
+# A hard topic made frequent searches exact, and the cluster collapsed
 
 **Found by** [the full-size run](../full-size-0.5.0.md) of commit 51181d0d.
 
 **How it showed.** Fifteen nodes with 18M documents answered about 250 of 20,000 marketplace searches/s in time, in two runs. Each replica spent 6.4 cores on
 30 searches/s. Unfiltered searches with K = 10 read all 18M vectors and no code, and took up to 12 s. A minute earlier the same nodes had answered 16,400/s.
 
-**Cause,** from counters and logs. Calibration had recorded one hard topic for that kind of search. A topic whose few sampled queries miss the target at the
-widest traversal gets `EXACT_LEVEL` (`adjust_levels`), and the log does not report a topic's level. The exact searches ended when the topic was dropped, seven
-minutes after it had appeared. Its level was not observed. The share of exact searches suggests that the topic held one of the most frequent queries. 0.4.0 has the same rule.
+**Cause,** from counters and logs. A topic whose few sampled queries missed the target at the widest traversal got `EXACT_LEVEL`. The share of exact searches
+suggests that it held one of the most frequent queries. 0.4.0 has the same rule. An exact search was also the fallback at any size for far queries, a whole kind,
+ranges, an index without a calibration, and a K whose beam is too wide.
 
-**No fix yet.** Two were considered and not built:
+**Fix.**
 
-- Limiting a topic to the widest traversal gives up its recall.
-- Scanning the short codes at `EXACT_LEVEL` costs about a twentieth, but calibration counts no misses at that level, so it would not notice if that scan missed.
+- `SCAN_LEVEL` is the least effort and then a scan of the cells, and calibration measures it. Only if that misses too, `EXACT_LEVEL` scans the codes. Above 32 MiB, only the request
+  or the schema can demand an exact search. The log shows each topic's levels.
+- The widest traversals cost more than that scan. So from about 600,000 vectors on, one that has expanded 8,192 nodes and 1/512 of all ends, and the scan follows.
+- A scan for 7% of the searches would still halve the capacity. So a frequent unfiltered query that scans, or has a high level, is *exempt* if the least effort finds 80% of its neighbors:
+  it runs at that effort without a check, and ranks the replicated rest. One that finds less keeps its scan, because it would also miss new vectors until its next measurement.
+  The entry has the format of a `FrequentQuery`, with a hash that earlier releases never look up.
+- Match estimates sampled at most 64 segments, so above 16.8M rows a tenant could count as empty, and was scanned. Uneven matches are now counted in up to 1,024.
 
-What is missing is a measured level between the two: the scan of cells, merged with the traversal. It must not enter `WIDEST_LEVELS`, whose misses
-`find_outlier_groups` leaves out so that a few queries cannot raise the effort of all. A frequent query could instead keep its missed nodes, as `FrequentQuery` does.
+**Cost.** Each measured unfiltered query takes two more searches at the least effort.
 
-**Test.** `avoid_exact_searches_in_a_topic_that_all_traversals_miss`, which is expected to fail: 11 of 1,024 sampled queries suffice.
+**Tests.** `crates/store/tests/search/scan_levels.rs`, `avoid_exact_searches_in_a_topic_that_all_traversals_miss` and `exempt_only_the_frequent_queries_that_are_costly_and_mostly_found`.

@@ -40,7 +40,7 @@ const LONG_PAUSE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Priority {
-    /// Searches are exact until the table has a calibration.
+    /// Searches scan until the table has a calibration.
     First,
     /// A window is not full, or describes a table of another size.
     Urgent,
@@ -224,21 +224,27 @@ impl Calibrator {
         };
         let calibration = evidence.select_calibration(current, shared)?;
         let efforts = summarize_efforts(&calibration);
-        if current.map(summarize_efforts) != Some(efforts) {
-            tracing::info!(table_id = table.id.0, unfiltered = ?efforts[0], filtered = ?efforts[1], "new search effort");
+        if current.map(summarize_efforts).as_ref() != Some(&efforts) {
+            let exempt_query_count = calibration.split_frequent_queries().1.len();
+            tracing::info!(table_id = table.id.0, unfiltered = ?efforts[0], filtered = ?efforts[1], exempt_query_count, "new search effort");
         }
         Some(Arc::new(calibration))
     }
 }
 
-/// Returns the levels of each kind, those of its far queries, and the number of its hard topics.
-fn summarize_efforts(calibration: &Calibration) -> [[impl Debug + PartialEq + Copy + use<>; 2]; 2] {
+/// Returns the levels of each kind, those of its far queries, and those of its hard topics.
+fn summarize_efforts(calibration: &Calibration) -> [[impl Debug + PartialEq + use<>; 2]; 2] {
     calibration.efforts.each_ref().map(|efforts| {
         (efforts.each_ref()).map(|effort| {
             (
                 effort.levels.to_array(),
                 effort.far_queries.map(|far| far.levels.to_array()),
-                effort.hard_topics.len(),
+                Vec::from_iter(
+                    effort
+                        .hard_topics
+                        .iter()
+                        .map(|topic| topic.levels.to_array()),
+                ),
             )
         })
     })

@@ -1,10 +1,10 @@
 //! The misses of one query at every effort, and the least effort that suffices for many.
 
-use vecgraft_state::effort::{EXACT_LEVEL, EffortLevels};
+use vecgraft_state::effort::{EXACT_LEVEL, EffortLevels, SCAN_LEVEL};
 
-/// The highest effort short of an exact search.
+/// The highest effort short of a scan.
 pub(crate) const WIDEST_LEVELS: EffortLevels =
-    EffortLevels::from_array([EXACT_LEVEL - 1, EXACT_LEVEL, EXACT_LEVEL]);
+    EffortLevels::from_array([SCAN_LEVEL - 1, SCAN_LEVEL, SCAN_LEVEL]);
 /// A group may miss this many times more neighbors than the mean: recall 0.95 for a target of 0.97.
 const GROUP_MISS_RATIO: f64 = 5.0 / 3.0;
 /// For each limit, the standard errors by which its level must pass while the later limits are lifted.
@@ -18,7 +18,7 @@ const NEW_LEVEL_MARGINS: [f64; 3] = [1.0, 0.7, 0.5];
 pub(crate) struct Measurement {
     /// For each limit and each of its levels, the true neighbors that are missed while the other limits
     /// are high enough.
-    pub miss_counts: [[u8; EXACT_LEVEL as usize + 1]; 3],
+    pub miss_counts: [[u8; SCAN_LEVEL as usize + 1]; 3],
     pub neighbor_count: u8,
     /// To the tenth true neighbor. Hard queries tend to be far from the data.
     pub distance: f32,
@@ -48,17 +48,19 @@ impl Measurement {
     }
 
     fn get_miss_count(&self, levels: EffortLevels) -> u8 {
+        match levels.beam {
+            ..SCAN_LEVEL => {}
+            SCAN_LEVEL => return self.miss_counts[0][usize::from(SCAN_LEVEL)],
+            _ => return 0,
+        }
         (self.miss_counts.iter().zip(levels.to_array()))
-            .map(|(counts, level)| counts[usize::from(level.min(EXACT_LEVEL))])
+            .map(|(counts, level)| counts[usize::from(level.min(SCAN_LEVEL))])
             .fold(0, u8::max)
     }
 
     /// Every limit ends the same sequence of expansions, so the one that ends it first decides.
     pub fn get_miss_rate(&self, levels: EffortLevels) -> f64 {
         let levels = levels.raise_to(self.local_levels);
-        if levels.beam >= EXACT_LEVEL {
-            return self.fine_miss_rate.into();
-        }
         f64::from(self.get_miss_count(levels)) / f64::from(self.neighbor_count)
             + f64::from(self.fine_miss_rate)
     }
@@ -119,9 +121,12 @@ pub(crate) fn adjust_levels(
     if !must_raise && current == floor {
         return current;
     }
-    let mut levels = [EXACT_LEVEL; 3];
+    let mut levels = [SCAN_LEVEL; 3];
     for index in 0..levels.len() {
-        let beam = if index == 0 { 0 } else { levels[0] };
+        let (beam, max_level) = match index {
+            0 => (0, EXACT_LEVEL),
+            _ => (levels[0], levels[0].max(SCAN_LEVEL)),
+        };
         let [min_level, old_level] = [floor, current].map(|old| old.to_array()[index].max(beam));
         let passes = |level, margin| {
             let mut levels = levels;
@@ -135,9 +140,9 @@ pub(crate) fn adjust_levels(
             |end_level, margin| (min_level..end_level).find(|&level| passes(level, margin));
         levels[index] = match is_kept {
             true => find_level(old_level, NEW_LEVEL_MARGINS[index]).unwrap_or(old_level),
-            false => find_level(EXACT_LEVEL, NEW_LEVEL_MARGINS[index])
-                .or_else(|| find_level(EXACT_LEVEL, 0.0))
-                .unwrap_or(EXACT_LEVEL),
+            false => find_level(SCAN_LEVEL, NEW_LEVEL_MARGINS[index])
+                .or_else(|| find_level(max_level, 0.0))
+                .unwrap_or(max_level),
         };
     }
     EffortLevels::from_array(levels)

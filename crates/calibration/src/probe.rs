@@ -11,6 +11,7 @@ use vecgraft_model::{Filter, KnnClause, Projection, SearchRequest, SearchRespons
 use vecgraft_search::{ExecuteReads, SearchContext};
 use vecgraft_state::Store;
 use vecgraft_state::effort::*;
+use vecgraft_state::search_cost::is_code_scan_useful;
 use vecgraft_state::table::Table;
 
 /// No higher effort is tried once a search misses at most this share of what the target allows.
@@ -19,6 +20,18 @@ const NEGLIGIBLE_MISS_SHARE: f32 = 0.4;
 const WIDE_EFFORT: u32 = 1600;
 const WIDE_DISTANCE_MARGIN: f32 = 0.35;
 const WIDE_BUDGET_FACTOR: u32 = 1000;
+
+/// A search without a check may miss this share of its neighbors. It would also miss as many new vectors.
+const MAX_UNCHECKED_MISS_SHARE: f32 = 0.2;
+
+/// The searches for one query at the least effort, without a check of their hits.
+#[derive(Clone)]
+pub(crate) struct UncheckedSearch {
+    /// Sorted and distinct.
+    pub missed_nodes: Vec<SlotIndex>,
+    /// With the check, one of them ends in a scan.
+    pub avoids_scan: bool,
+}
 
 /// The result for one query.
 #[derive(Clone)]
@@ -31,6 +44,8 @@ pub(crate) struct ProbeResult {
     pub fine_miss_rates: Option<FineMissRates>,
     /// An unfiltered search has ended in a scan, so its recall says nothing of a traversal.
     pub needs_scan: bool,
+    /// `None` with a filter, or if a search without a check misses too much.
+    pub unchecked_search: Option<UncheckedSearch>,
     pub vector_hash: u64,
     pub sketch: QuerySketch,
 }
@@ -57,6 +72,7 @@ struct ProbeQuery<'a> {
     /// Set if there is a filter.
     request: Option<SearchRequest>,
     missed_nodes: Vec<SlotIndex>,
+    scans_at_least_effort: bool,
 }
 
 impl Prober<'_> {
@@ -78,6 +94,7 @@ impl Prober<'_> {
                 filter => Some(self.create_request(vector, filter)?),
             },
             missed_nodes: Vec::new(),
+            scans_at_least_effort: false,
         };
         let [small_count, large_count] = MEASURED_NEIGHBOR_COUNTS;
         let truth = self.find_ground_truth(&mut query)?;
@@ -91,6 +108,7 @@ impl Prober<'_> {
         Some(ProbeResult {
             needs_scan: self.scratch.work.method >= Some(SearchMethod::CodeScan),
             measurements,
+            unchecked_search: self.measure_unchecked_search(&query, &truth),
             missed_nodes: query.missed_nodes,
             fine_miss_rates: FineDistances::new(self.graph, None, vector).and_then(|distances| {
                 measure_fine_misses(&distances, &truth, self.table.options.target_recall)
@@ -98,6 +116,36 @@ impl Prober<'_> {
             vector_hash: compute_vector_hash(vector),
             sketch: QuerySketch::from_vector(&self.table.options, vector),
         })
+    }
+
+    fn measure_unchecked_search(
+        &mut self,
+        query: &ProbeQuery,
+        truth: &[Neighbor],
+    ) -> Option<UncheckedSearch> {
+        if query.request.is_some() || query.source_node.is_some() {
+            return None;
+        }
+        let (table, levels) = (self.table, EffortLevels::from_level(self.get_first_level()));
+        let mut missed_nodes = Vec::new();
+        for count in MEASURED_NEIGHBOR_COUNTS {
+            let unchecked_query = SearchQuery {
+                checks_hits: false,
+                ..create_level_query(table, levels, query.vector, count)?
+            };
+            let found = self.graph.search(unchecked_query, table, self.scratch);
+            let is_missed = |&node: &SlotIndex| found.iter().all(|found| found.node != node);
+            missed_nodes
+                .extend(list_live_nodes(table, &truth[..count.min(truth.len())]).filter(is_missed));
+        }
+        missed_nodes.sort_unstable();
+        missed_nodes.dedup();
+        (missed_nodes.len() as f32 <= MAX_UNCHECKED_MISS_SHARE * truth.len() as f32).then_some(
+            UncheckedSearch {
+                missed_nodes,
+                avoids_scan: query.scans_at_least_effort,
+            },
+        )
     }
 
     /// Returns the neighbors for the largest K, nearest first.
@@ -181,6 +229,8 @@ impl Prober<'_> {
         let kind = SearchKind::new(query.request.is_some(), neighbor_count);
         let used_levels = (self.model.find_levels(table, query.vector, kind))
             .map(|levels| levels.raise_to(self.model.find_far_levels(kind, truth)));
+        let has_scan_level =
+            is_code_scan_useful(table, self.graph.get_counts().live_count, neighbor_count);
         let mut count_misses = |levels| {
             let found = self.find_neighbors(query, levels, neighbor_count, false)?;
             let miss_count = count_missed_neighbors(table, truth, &found);
@@ -198,7 +248,7 @@ impl Prober<'_> {
         while least_count > negligible_count && high_levels != WIDEST_LEVELS {
             uniform_counts.push((high_levels, least_count));
             high_levels = match high_levels.beam + 1 {
-                EXACT_LEVEL => WIDEST_LEVELS,
+                SCAN_LEVEL => WIDEST_LEVELS,
                 level => EffortLevels::from_level(level),
             };
             least_count = count_misses(high_levels)?;
@@ -218,8 +268,15 @@ impl Prober<'_> {
                 }
             }
         }
+        let is_scan_relevant = least_count > negligible_count
+            || used_levels.is_some_and(|levels| levels.beam >= SCAN_LEVEL);
+        measurement.miss_counts[0][usize::from(SCAN_LEVEL)] = match has_scan_level {
+            true if is_scan_relevant => count_misses(EffortLevels::from_level(SCAN_LEVEL))?,
+            true => least_count,
+            false => 0,
+        };
         if let Some(levels) = used_levels.filter(|levels| {
-            levels.beam < EXACT_LEVEL && levels.raise_to(high_levels) != high_levels
+            levels.beam < SCAN_LEVEL && levels.raise_to(high_levels) != high_levels
         }) {
             uniform_counts.push((levels, count_misses(levels)?));
         }
@@ -267,14 +324,22 @@ impl Prober<'_> {
         let (table, graph) = (self.table, self.graph);
         (self.pause)();
         let Some(request) = &mut query.request else {
-            let query = SearchQuery {
+            let level_query = SearchQuery {
                 excluded: query.source_node,
                 ..create_level_query(table, levels, query.vector, neighbor_count)?
             };
-            return Some(Vec::from(match is_scan {
-                true => graph.scan_all_nodes(query, table, self.scratch, self.pause),
-                false => graph.search(query, table, self.scratch),
-            }));
+            if is_scan {
+                return Some(
+                    (graph.scan_all_nodes(level_query, table, self.scratch, self.pause)).into(),
+                );
+            }
+            let earlier_method = self.scratch.work.method.take();
+            let neighbors = graph.search(level_query, table, self.scratch).to_vec();
+            query.scans_at_least_effort |= levels
+                == EffortLevels::from_level(self.get_first_level())
+                && self.scratch.work.method >= Some(SearchMethod::CodeScan);
+            self.scratch.work.method = self.scratch.work.method.max(earlier_method);
+            return Some(neighbors);
         };
         request.knn.as_mut()?.neighbor_count = neighbor_count;
         (self.context.fixed_levels, self.context.scans_matches) = (Some(levels), is_scan);

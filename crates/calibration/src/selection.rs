@@ -168,7 +168,7 @@ impl Evidence<'_> {
             false => u8::from(is_starting) * START_LEVEL_MARGIN,
         };
         let min_level = EffortLevels::from_target_recall(self.target_recall).beam;
-        EffortLevels::from_level((min_level + margin).min(EXACT_LEVEL - 1).max(min_level))
+        EffortLevels::from_level((min_level + margin).min(SCAN_LEVEL - 1).max(min_level))
             .raise_to(self.shared_levels.unwrap_or_default())
     }
 

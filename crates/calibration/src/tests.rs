@@ -1,9 +1,10 @@
 //! Which effort follows from which measurements.
 
 use crate::decision::TableEvidence;
+use crate::frequent_queries::select_exempt_queries;
 use crate::graph_summary::GraphSummary;
 use crate::measurement::Measurement;
-use crate::probe::ProbeResult;
+use crate::probe::{ProbeResult, UncheckedSearch};
 use crate::query_window::QueryWindow;
 use crate::selection::*;
 use rand::rngs::SmallRng;
@@ -267,6 +268,7 @@ fn create_window(measurements: &[Measurement]) -> QueryWindow {
         window.measure_due_query(version, |_| {
             Some(ProbeResult {
                 needs_scan: false,
+                unchecked_search: None,
                 measurements: [measurement; 2],
                 missed_nodes: vec![SlotIndex(0)],
                 fine_miss_rates: Default::default(),
@@ -326,12 +328,12 @@ fn start_filtered_searches_at_the_widest_level_if_unfiltered_ones_scan() {
         // It stems from the time when the table was small.
         let levels = EffortLevels::from_level(MIN_LEVEL);
         let mut current = Calibration::from_levels(TableId(0), levels, 0.5, 0);
-        current.efforts[1][0].levels = EffortLevels::from_level(EXACT_LEVEL - 1);
+        current.efforts[1][0].levels = EffortLevels::from_level(SCAN_LEVEL - 1);
         let calibration = evidence.select_calibration(Some(&current), None);
         calibration.unwrap().efforts[1][0].levels.beam
     };
     assert_eq!(select_beam_level(false, 0), MIN_LEVEL + START_LEVEL_MARGIN);
-    assert_eq!(select_beam_level(true, 0), EXACT_LEVEL - 1);
+    assert_eq!(select_beam_level(true, 0), SCAN_LEVEL - 1);
     assert_eq!(select_beam_level(true, 200), MIN_LEVEL);
 }
 
@@ -347,7 +349,7 @@ fn ignore_one_query_that_no_level_answers() {
 #[test]
 fn raise_only_the_budget_that_a_minority_exhausts() {
     let easy = create_measurements(1024, 0, 0.0);
-    for (limit_index, needed_level) in [(1, 10), (2, 12), (2, EXACT_LEVEL)] {
+    for (limit_index, needed_level) in [(1, 10), (2, 12), (2, SCAN_LEVEL)] {
         let mut queries = easy.clone();
         for query in queries.iter_mut().step_by(20) {
             query.miss_counts[limit_index][..needed_level.into()].fill(9);
@@ -391,12 +393,15 @@ fn raise_the_level_only_within_a_hard_topic() {
 }
 
 #[test]
-#[should_panic = "the topic's searches read all vectors"]
-// Expected to fail: no level lies between the widest traversal and an exact search.
 fn avoid_exact_searches_in_a_topic_that_all_traversals_miss() {
-    const TRAVERSAL_LEVEL_COUNT: usize = 14;
+    for needed_level in [SCAN_LEVEL, EXACT_LEVEL] {
+        assert_eq!(select_topic_level(needed_level), needed_level);
+    }
+}
+
+fn select_topic_level(needed_level: u8) -> u8 {
     let easy = create_measurements(1024, 0, 0.0);
-    let hard = create_measurements(1, TRAVERSAL_LEVEL_COUNT, 1.0)[0];
+    let hard = create_measurements(1, needed_level.into(), 1.0)[0];
     let topic_sketches = generate_sketches(1024, 1.0);
     let mut evidence = create_evidence(&easy, &easy);
     for index in (0..1024).step_by(100) {
@@ -404,10 +409,61 @@ fn avoid_exact_searches_in_a_topic_that_all_traversals_miss() {
         evidence.traffic[index] = (hard, &topic_sketches[index], 1);
     }
     let effort = evidence.select_effort(None).unwrap();
-    assert!(
-        effort.hard_topics[0].levels.beam < EXACT_LEVEL,
-        "the topic's searches read all vectors"
+    effort.hard_topics[0].levels.beam
+}
+
+#[test]
+fn exempt_only_the_frequent_queries_that_are_costly_and_mostly_found() {
+    let template = create_window(&create_measurements(1, 0, 0.0));
+    let template = template.list_distinct_results().next().unwrap();
+    let (mut window, random) = (QueryWindow::default(), &mut SmallRng::seed_from_u64(0));
+    let version = GraphSummary {
+        digest: 0,
+        counts: Default::default(),
+    };
+    // The sample count, and whether the check leads to a scan. Query 0 is in a hard topic.
+    let queries = [
+        (9, Some(false)),
+        (9, Some(true)),
+        (9, Some(false)),
+        (9, None),
+        (1, Some(true)),
+    ];
+    for (index, (sample_count, avoids_scan)) in queries.into_iter().enumerate() {
+        for _ in 0..sample_count {
+            window.add_sample(vec![index as u8], 1, random);
+            window.measure_due_query(version, |_| {
+                Some(ProbeResult {
+                    unchecked_search: avoids_scan.map(|avoids_scan| UncheckedSearch {
+                        missed_nodes: vec![SlotIndex(index as u32)],
+                        avoids_scan,
+                    }),
+                    vector_hash: index as u64,
+                    sketch: SKETCHES[index],
+                    ..template.clone()
+                })
+            });
+        }
+    }
+    let mut efforts = [MIN_LEVEL; 2].map(|level| create_effort(level, 1024));
+    efforts[0].hard_topics.push(HardTopic {
+        center: SKETCHES[0],
+        squared_radius: 0.0,
+        levels: EffortLevels::from_level(SCAN_LEVEL),
+    });
+    let expected = [0, 1].map(|index| FrequentQuery {
+        vector_hash: FrequentQuery::compute_exempt_hash(index.into()),
+        missed_nodes: vec![SlotIndex(index)],
+    });
+    let select_queries =
+        |efforts: &_| select_exempt_queries(&window, &expected, efforts, TARGET_RECALL);
+    assert_eq!(
+        select_exempt_queries(&window, &[], &efforts, TARGET_RECALL),
+        expected
     );
+    assert_eq!(select_queries(&efforts), expected);
+    efforts[0].hard_topics.clear();
+    assert_eq!(select_queries(&efforts), expected[1..]);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use std::cmp::Reverse;
 
 /// A condition is counted in the first of these numbers of segments at which the counts agree.
-const SAMPLE_LENGTHS: [usize; 3] = [4, 16, 64];
+const SAMPLE_LENGTHS: [usize; 5] = [4, 16, 64, 256, 1024];
 /// A list of terms or ranges is counted in fewer segments, so that it takes about this many lookups.
 const MAX_LOOKUP_COUNT: usize = 2048;
 /// Fewer matches do not show whether they are spread evenly.

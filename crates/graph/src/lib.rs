@@ -46,8 +46,8 @@ pub use plan::{
 pub use rows::SlotState;
 pub use search::{
     ESCALATION_FACTOR, EXPANSION_BYTE_COUNT, Escalation, FilterSize, MatchSource, Neighbor,
-    NodeFilter, Ranking, SearchCosts, SearchGoal, SearchMethod, SearchQuery, SearchScratch,
-    SearchWork, TraversalLimits,
+    NodeFilter, Ranking, RequiredScan, SearchCosts, SearchGoal, SearchMethod, SearchQuery,
+    SearchScratch, SearchWork, TraversalLimits,
 };
 pub use snapshot::{CapturedHeader, CodeSection};
 pub use source::VectorSource;

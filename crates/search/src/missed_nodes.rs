@@ -8,9 +8,10 @@ use vecgraft_model::SlotIndex;
 
 impl Search<'_> {
     /// The nodes are only candidates: each must exist and match, and is ranked by its exact distance.
-    pub(crate) fn add_missed_nodes(
+    pub(crate) fn add_missed_nodes<'a>(
         &mut self,
         query: NearestQuery,
+        nodes: impl Iterator<Item = &'a SlotIndex>,
         neighbors: &mut Vec<Neighbor>,
     ) -> Result<(), Interruption> {
         let (clause, pinned) = (query.clause, self.find_pinned_graph(query.clause));
@@ -18,7 +19,6 @@ impl Search<'_> {
             Some(graph) => graph.is_live(node),
             None => clause.table.get_label(node).is_some(),
         };
-        let nodes = clause.effort_model.iterate_missed_nodes(&clause.vector);
         let mut nodes = Vec::from_iter(nodes.copied().filter(is_live));
         nodes.retain(|&node| neighbors.iter().all(|neighbor| neighbor.node != node));
         if nodes.is_empty() {

@@ -12,7 +12,7 @@ use hashbrown::HashMap;
 use roaring::RoaringBitmap;
 use vecgraft_distance::compute_max_distance;
 use vecgraft_filter::RangeClause;
-use vecgraft_graph::{Escalation, Graph, Neighbor, SearchGoal, SearchQuery};
+use vecgraft_graph::{Escalation, Graph, Neighbor, RequiredScan, SearchGoal, SearchQuery};
 use vecgraft_model::{CommandError, Filter, TableId};
 use vecgraft_state::effort::{EffortLevels, MEASURED_NEIGHBOR_COUNTS, SearchKind, plan_traversal};
 use vecgraft_state::keyspace::DocumentId;
@@ -150,13 +150,16 @@ impl Search<'_> {
                     .compute_traversal_budget(count, live_count, 0)
                     .is_some()
             };
-            if !candidates.check_count(self, live_count, is_scan_costlier)? {
+            if query.required_scan == Some(RequiredScan::Codes)
+                || !candidates.check_count(self, live_count, is_scan_costlier)?
+            {
                 break;
             }
             let source = ClauseSource::new(self.store, self.undo, clause);
             let scratch = &mut self.context.graph_scratch;
-            let is_far = query.result_count == GRAPH_RESULT_COUNTS[0]
-                && graph.is_range_far(query, max_distance, &source, scratch);
+            let is_far = query.required_scan.is_some()
+                || query.result_count == GRAPH_RESULT_COUNTS[0]
+                    && graph.is_range_far(query, max_distance, &source, scratch);
             let found = match is_far {
                 true => Vec::new(),
                 false => graph.search(query, &source, scratch).to_vec(),

@@ -20,6 +20,9 @@ const MAX_BEAM_WIDTH: f64 = 16_384.0;
 /// Tables with at most this many nodes, or this many bytes, are always searched exactly.
 const EXACT_NODE_COUNT: u32 = 1024;
 const EXACT_BYTE_COUNT: f64 = 512.0 * 1024.0;
+/// A scan of codes replaces an exact search of more bytes than this, and of this many nodes for each result.
+const MAX_EXACT_FALLBACK_BYTE_COUNT: usize = 32 << 20;
+const MIN_SCANNED_NODES_PER_RESULT: usize = 64;
 /// Costs are in bytes that an exact search reads in the same time. A shorter vector costs this much.
 const MIN_VECTOR_COST: usize = 128;
 /// The cost of a traversal per unit of beam width: a fixed part for its cache misses, and a part per
@@ -58,6 +61,12 @@ pub fn is_traversal_useful(table: &Table, live_count: u32, beam_width: f64) -> b
         && beam_width <= MAX_BEAM_WIDTH
         && f64::from(live_count) * vector_bytes as f64 > EXACT_BYTE_COUNT
         && scan_cost > traversal_cost
+}
+
+/// Returns whether a scan of the codes is preferable to an exact search where no traversal suffices.
+pub fn is_code_scan_useful(table: &Table, live_count: u32, result_count: usize) -> bool {
+    live_count as usize * table.vectors.get_vector_bytes() > MAX_EXACT_FALLBACK_BYTE_COUNT
+        && live_count as usize / MIN_SCANNED_NODES_PER_RESULT >= result_count
 }
 
 impl Store {
@@ -103,7 +112,7 @@ fn estimate_knn_bytes(state: &State, table: &Table, knn: &KnnClause) -> u64 {
         knn.neighbor_count,
         Some(knn),
     );
-    let search_bytes = match traversal {
+    let search_bytes = match traversal.filter(|query| query.required_scan.is_none()) {
         Some(query) => (get_nominal_width(&query) * BEAM_ENTRY_COST) as u64,
         None => u64::from(live_count) * table.vectors.get_vector_bytes() as u64,
     };

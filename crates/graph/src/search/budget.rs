@@ -21,6 +21,9 @@ pub const ESCALATION_FACTOR: u32 = 3;
 const EXPANSIONS_PER_RANKED_VECTOR: usize = 4;
 /// In a larger index, an explicit budget grows with the square root of the node count.
 const BASE_NODE_COUNT: f32 = 250_000.0;
+/// A traversal may expand one in this many nodes, which takes about twice as long as a scan of all cells.
+const NODES_PER_ALLOWED_EXPANSION: usize = 512;
+const MIN_ALLOWED_EXPANSION_COUNT: usize = 8192;
 /// For up to this many results, the hard distance margin is the distance margin.
 const BASE_RESULT_COUNT: f32 = 10.0;
 
@@ -121,9 +124,31 @@ impl SearchTask<'_> {
             / EXPANSION_BYTE_COUNT
     }
 
+    /// Returns the expansions after which a scan of all cells replaces a traversal with an explicit budget, or
+    /// `None` if there are no cells or the index is small.
+    pub fn find_cell_scan_threshold(&self) -> Option<usize> {
+        let expansion_count = (self.view.header.counts.live_count as usize
+            / NODES_PER_ALLOWED_EXPANSION)
+            .max(MIN_ALLOWED_EXPANSION_COUNT)
+            .max(
+                self.query
+                    .get_beam_width()
+                    .saturating_mul(MIN_BUDGET_PER_WIDTH),
+            );
+        let has_cells = self.view.cells.centroids.get_cell_count() > 0;
+        (has_cells
+            && self.filter.is_none()
+            && self.query.budget > 0
+            && !self.is_scan_within(expansion_count))
+        .then_some(expansion_count)
+    }
+
     /// Returns the most expansions of one traversal: the budget, unless a scan would cost less than what
     /// exceeds the default.
     pub fn get_expansion_limit(&self) -> usize {
+        if let Some(expansion_count) = self.find_cell_scan_threshold() {
+            return expansion_count.min(self.query.get_budget());
+        }
         match self.is_scan_within(self.query.get_budget()) {
             true => self
                 .estimate_scan_cost()
@@ -156,6 +181,7 @@ mod tests {
         budget: 1024,
         escalation_budget: u32::MAX,
         checks_hits: false,
+        required_scan: None,
         excluded: None,
         pinned: None,
     };

@@ -66,11 +66,22 @@ const MIN_SCAN_WIDTH: usize = 160;
 /// and a second pass costs more.
 const BASE_SCAN_NODE_COUNT: f32 = 16_384.0;
 const MAX_SCAN_WIDTH_FACTOR: f32 = 4.0;
+/// For thousands of results it keeps at most the first number for each, plus the second.
+const MAX_SCAN_WIDTH_TERMS: [usize; 2] = [4, 1 << 16];
 /// `scan_all_nodes` ends once this many full vectors in a row have not improved its results, as happens
 /// among equal vectors.
 const STABLE_VECTOR_COUNT: usize = 1 << 16;
 /// Slots that `scan_all_nodes` scans between two calls of `pause`: about 0.3 ms.
 const SLOTS_PER_PAUSE: u32 = 1 << 16;
+
+/// A scan that a search runs whatever its hits are.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub enum RequiredScan {
+    /// Of the short codes in all cells, after the usual search.
+    Cells,
+    /// Of all codes, in place of the usual search.
+    Codes,
+}
 
 #[derive(Clone, Copy, Default)]
 pub struct SearchQuery<'a> {
@@ -88,6 +99,7 @@ pub struct SearchQuery<'a> {
     pub escalation_budget: u32,
     /// Whether the search judges its hits, and exceeds its budgets if they are far or isolated.
     pub checks_hits: bool,
+    pub required_scan: Option<RequiredScan>,
     /// A node that `search` treats as absent, to measure recall with a stored vector as the query.
     pub excluded: Option<SlotIndex>,
     /// The version of the graph to search. Without one, the search may see later deltas in part.
@@ -335,6 +347,10 @@ impl Graph {
         let width_factor = (node_count.unwrap_or(0) as f32 / BASE_SCAN_NODE_COUNT).sqrt();
         let width = (query.get_scan_width() as f32 * width_factor.clamp(1.0, MAX_SCAN_WIDTH_FACTOR))
             as usize;
+        let width = width.min(
+            (query.result_count.saturating_mul(MAX_SCAN_WIDTH_TERMS[0]))
+                .saturating_add(MAX_SCAN_WIDTH_TERMS[1]),
+        );
         scratch.code.visit_lowered_probe(rows, codes, |probe| {
             scan.scan_nodes(probe, nodes, width);
         });

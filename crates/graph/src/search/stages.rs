@@ -18,8 +18,8 @@ use super::refining_probe::RefiningProbe;
 use super::task::{Results, SearchTask};
 use super::traversal::{Ending, Routing, Traversal};
 use super::{
-    CONVERGENCE_FACTOR, Escalation, MAX_MARGIN, Neighbor, Ranking, SearchGoal, SearchMethod,
-    SearchQuery, SearchScratch,
+    CONVERGENCE_FACTOR, Escalation, MAX_MARGIN, Neighbor, Ranking, RequiredScan, SearchGoal,
+    SearchMethod, SearchQuery, SearchScratch,
 };
 use crate::norm_bands::BAND_SAMPLE_COUNT;
 use crate::{Graph, VectorSource};
@@ -53,7 +53,11 @@ impl Graph {
         let traverse_links = |query: SearchQuery<'_>, scratch: &mut SearchScratch| {
             let task = &self.create_task(&view, bands.as_deref(), query.scale_to_index(live_count));
             self.prepare_query(&view, query.vector, self.config.metric, scratch);
-            if let Err(ending) = scratch.run_first_stage(task, vectors) {
+            let result = scratch.run_first_stage(task, vectors);
+            if scratch.is_cell_scan_due(task, result) && !vectors.has_failed() {
+                return false;
+            }
+            if let Err(ending) = result {
                 // The escalation is wasted if a scan of the cells follows it.
                 if query.checks_hits
                     && view.cells.centroids.get_cell_count() > 0
@@ -71,7 +75,9 @@ impl Graph {
             scratch.ranking.neighbors.len() >= query.result_count.min(live_count as usize)
                 || vectors.has_failed()
         };
-        let has_links = !self.config.is_flat() && query.result_count > 0;
+        let has_links = !self.config.is_flat()
+            && query.result_count > 0
+            && query.required_scan != Some(RequiredScan::Codes);
         if has_links
             && self.search_until_trusted(
                 query,
@@ -154,6 +160,19 @@ impl Graph {
 }
 
 impl SearchScratch {
+    /// Returns whether a scan of all cells must follow the first stage, which has had `result`. In a large
+    /// index that bounds the cost of a search at any effort.
+    fn is_cell_scan_due(&self, task: &SearchTask<'_>, result: Result<(), Ending>) -> bool {
+        let exceeds_threshold = |expansion_count| match result {
+            Ok(()) => self.traversal.expanded_nodes.len() >= expansion_count,
+            Err(_) => {
+                !self.are_codes_refuted && task.query.get_escalation_budget() > expansion_count
+            }
+        };
+        task.query.required_scan.is_some()
+            || (task.find_cell_scan_threshold()).is_some_and(exceeds_threshold)
+    }
+
     /// Leaves the results in the ranking. If they need the escalation, it returns how the traversal ended.
     pub(super) fn run_first_stage(
         &mut self,

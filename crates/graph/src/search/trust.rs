@@ -308,6 +308,7 @@ impl Graph {
             let hits = take(&mut scratch.ranking.neighbors);
             let escalation = match is_answered {
                 false => Escalation::Scan,
+                true if query.required_scan.is_some() && !has_scanned => Escalation::Scan,
                 true if has_scanned || !query.checks_hits || vectors.has_failed() => {
                     Escalation::None
                 }

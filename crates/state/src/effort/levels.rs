@@ -2,7 +2,7 @@
 
 use crate::table::Table;
 use serde::{Deserialize, Serialize};
-use vecgraft_graph::{ESCALATION_FACTOR, SearchQuery};
+use vecgraft_graph::{ESCALATION_FACTOR, RequiredScan, SearchQuery};
 
 /// The K to which the values of `EFFORT_LEVELS` apply.
 const BASE_NEIGHBOR_COUNT: usize = 10;
@@ -31,8 +31,11 @@ const EFFORT_LEVELS: [(f32, u32, f32, u32); 14] = [
     (0.999, 512, 0.45, 32_000),
     (0.9999, 1024, 0.5, 100_000),
 ];
-/// As a beam level, an exact search. As the level of a budget, no limit.
-pub const EXACT_LEVEL: u8 = EFFORT_LEVELS.len() as u8;
+/// As a beam level, the least effort and then a scan of all cells; a small index is searched exactly. As the
+/// level of a budget, no limit.
+pub const SCAN_LEVEL: u8 = EFFORT_LEVELS.len() as u8;
+/// The same with a scan of all codes, which is the ground truth of the calibration.
+pub const EXACT_LEVEL: u8 = SCAN_LEVEL + 1;
 
 /// The three limits of a search, each as a level. Neither budget is below `beam`.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq, Serialize, Deserialize)]
@@ -52,7 +55,8 @@ impl EffortLevels {
 
     /// Returns the least levels of a table with `target_recall`.
     pub fn from_target_recall(target_recall: f32) -> Self {
-        Self::from_level(EFFORT_LEVELS.partition_point(|level| level.0 < target_recall) as u8)
+        let index = (EFFORT_LEVELS.iter()).position(|level| level.0 >= target_recall);
+        Self::from_level(index.map_or(EXACT_LEVEL, |index| index as u8))
     }
 
     /// Converts a result of format version 1. `distance_margin` is `None` for exact searches.
@@ -86,13 +90,23 @@ impl EffortLevels {
     }
 }
 
-/// Returns the traversal of `levels` for at least `result_count` results, or `None` if it is exact.
+/// Returns the search of `levels` for at least `result_count` results, or `None` if the target of `table`
+/// needs an exact one.
 pub fn create_level_query<'a>(
     table: &Table,
     levels: EffortLevels,
     vector: &'a [u8],
     result_count: usize,
 ) -> Option<SearchQuery<'a>> {
+    let required_scan = match levels.beam {
+        ..SCAN_LEVEL => None,
+        SCAN_LEVEL => Some(RequiredScan::Cells),
+        _ => Some(RequiredScan::Codes),
+    };
+    let levels = required_scan.map_or(levels, |_| EffortLevels {
+        escalation: levels.escalation,
+        ..EffortLevels::from_target_recall(table.options.target_recall)
+    });
     let &(_, beam_width, distance_margin, _) = EFFORT_LEVELS.get(usize::from(levels.beam))?;
     let get_budget =
         |level: u8| (EFFORT_LEVELS.get(usize::from(level))).map_or(u32::MAX, |level| level.3);
@@ -104,6 +118,7 @@ pub fn create_level_query<'a>(
         budget: get_budget(levels.budget),
         escalation_budget: get_budget(levels.escalation).saturating_mul(ESCALATION_FACTOR),
         checks_hits: table.options.target_recall >= MIN_CHECKED_RECALL,
+        required_scan,
         ..SearchQuery::default()
     };
     // Fewer results get the measured search too: the distance margin would give them less effort.

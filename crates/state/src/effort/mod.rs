@@ -14,11 +14,11 @@ pub use sketch::QuerySketch;
 use crate::Store;
 use crate::catalog::Catalog;
 use crate::local_graph::GraphMode;
-use crate::search_cost::{get_nominal_width, is_traversal_useful};
+use crate::search_cost::{get_nominal_width, is_code_scan_useful, is_traversal_useful};
 use crate::store::State;
 use crate::table::Table;
 use std::sync::Arc;
-use vecgraft_graph::{Neighbor, SearchQuery};
+use vecgraft_graph::{Neighbor, RequiredScan, SearchQuery};
 use vecgraft_model::{KnnClause, SlotIndex, TableId};
 
 /// The calibrations that apply to a table on this node. A search gets the higher effort of the two.
@@ -82,6 +82,15 @@ impl EffortModel {
             })
     }
 
+    /// Returns the neighbors that complete an unfiltered search for `vector` at the least effort and without a
+    /// check of its hits, if it is a frequent query that would otherwise be costly.
+    pub fn find_exempt_nodes(&self, vector: &[u8]) -> Option<&[SlotIndex]> {
+        let (_, queries) = self.iterate_calibrations().next()?.split_frequent_queries();
+        let hash = (!queries.is_empty()).then(|| compute_vector_hash(vector))?;
+        FrequentQuery::find_query(queries, FrequentQuery::compute_exempt_hash(hash))
+            .map(|query| &query.missed_nodes[..])
+    }
+
     /// Lists the neighbors that searches for `vector` have missed. A node can occur twice.
     pub fn iterate_missed_nodes(&self, vector: &[u8]) -> impl Iterator<Item = &SlotIndex> {
         (self.iterate_calibrations())
@@ -93,7 +102,8 @@ impl EffortModel {
     }
 }
 
-/// Returns a traversal for at least `result_count` results, or `None` for an exact search.
+/// Returns a graph search for at least `result_count` results, or `None` for an exact search. In a large index
+/// only the request or the schema can demand the latter.
 /// The `EF_RUNTIME` and `EPSILON` of `knn` replace `levels`.
 pub fn plan_traversal<'a>(
     table: &Table,
@@ -103,7 +113,9 @@ pub fn plan_traversal<'a>(
     result_count: usize,
     knn: Option<&KnnClause>,
 ) -> Option<SearchQuery<'a>> {
-    let query = match knn.and_then(|knn| Some((knn.ef_runtime?, knn.epsilon))) {
+    let fixed_effort = knn.and_then(|knn| Some((knn.ef_runtime?, knn.epsilon)));
+    let levels = levels.unwrap_or(EffortLevels::from_level(EXACT_LEVEL));
+    let query = match fixed_effort {
         Some((effort, distance_margin)) => SearchQuery {
             vector,
             result_count,
@@ -111,9 +123,20 @@ pub fn plan_traversal<'a>(
             distance_margin,
             ..SearchQuery::default()
         },
-        None => create_level_query(table, levels?, vector, result_count)?,
+        None => create_level_query(table, levels, vector, result_count)?,
     };
-    is_traversal_useful(table, live_count, get_nominal_width(&query)).then_some(query)
+    let required_scan = match is_traversal_useful(table, live_count, get_nominal_width(&query)) {
+        true if query.required_scan.is_none() => return Some(query),
+        true => query.required_scan,
+        false => Some(RequiredScan::Codes),
+    };
+    let fixed_width = (fixed_effort.map(|(effort, _)| effort)).or(table.options.ef_runtime);
+    (is_code_scan_useful(table, live_count, result_count)
+        && is_traversal_useful(table, live_count, fixed_width.unwrap_or(0).into()))
+    .then_some(SearchQuery {
+        required_scan,
+        ..query
+    })
 }
 
 impl State {
@@ -126,7 +149,7 @@ impl State {
         }
     }
 
-    /// Returns the beam width of a default search for `neighbor_count` results, if it is not exact, and
+    /// Returns the beam width of a default search for `neighbor_count` results, if it does not scan, and
     /// the measured recall of such searches.
     pub(crate) fn describe_calibration(
         &self,
@@ -142,7 +165,8 @@ impl State {
             model.find_levels(table, &[], kinds[0]),
             table.count_live_nodes(),
         );
-        let query = plan_traversal(table, live_count, levels, &[], neighbor_count, None);
+        let query = plan_traversal(table, live_count, levels, &[], neighbor_count, None)
+            .filter(|query| query.required_scan != Some(RequiredScan::Codes));
         let Some((query, calibration)) = query.zip(model.iterate_calibrations().next()) else {
             return (None, Some(1.0));
         };
@@ -152,7 +176,7 @@ impl State {
             .map(|effort| effort.measured_recall)
             .reduce(f32::min);
         (
-            Some(get_nominal_width(&query) as u32),
+            (query.required_scan.is_none()).then(|| get_nominal_width(&query) as u32),
             recall.or(Some(efforts[0].measured_recall)),
         )
     }

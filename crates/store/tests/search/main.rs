@@ -8,5 +8,6 @@ mod pinned_links;
 mod recall;
 mod reference;
 mod replies;
+mod scan_levels;
 mod scheduling;
 mod sorting;

@@ -190,7 +190,7 @@ fn measure_under_writes(
     write_output.generator.warn_if_limit("writes");
     let check_options = CheckOptions {
         recall_sample_count: options.recall_query_count as usize,
-        enforces_recall: false,
+        enforces_recall: options.workload == Workload::Marketplace && search.ef_runtime.is_none(),
     };
     let report = check_history(&recording.into_history(), check_options)?;
     // `--filter mixed` gives both recalls, and the lower is reported.

@@ -18,7 +18,7 @@ pub use traversal::TraversalLimits;
 use super::ranking::compare_neighbors;
 use super::task::SearchTask;
 use super::traversal::Ending;
-use super::{Neighbor, NodeFilter, SearchQuery, SearchScratch};
+use super::{Neighbor, NodeFilter, RequiredScan, SearchQuery, SearchScratch};
 use crate::{CellMembers, Graph, VectorSource};
 use std::cell::RefCell;
 use vecgraft_model::SlotIndex;
@@ -51,6 +51,9 @@ impl Graph {
         scratch: &'s mut SearchScratch,
     ) -> Option<&'s [Neighbor]> {
         scratch.ranking.neighbors.clear();
+        if query.required_scan == Some(RequiredScan::Codes) {
+            return None;
+        }
         let mut can_rank_cells = true;
         let try_methods = |query: SearchQuery<'_>, scratch: &mut SearchScratch| {
             let plan = self.plan_filtered_search(query, size);
