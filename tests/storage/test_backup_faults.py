@@ -209,8 +209,12 @@ def test_count_only_intact_backups_as_kept(cluster: Cluster, repository: Reposit
         write_payload(primary, "key", 800_000)
         create_backup(primary, name)
     overwrite_bytes(repository.locate_blocks("d")[0], 1000)
-    assert "backup d is damaged" in repository.run_command("prune", "--keep", 2)
+    assert '["d"] are damaged' in repository.run_command("prune", "--keep", 2, fails=True)
     assert list(repository.list_backups()) == ["b", "c", "d"]
+    repository.locate_blocks("d")[0].unlink()
+    assert '["d"] are damaged' in repository.run_command("prune", "--keep", 9, fails=True)
+    repository.run_command("delete", "d")
+    repository.run_command("prune", "--keep", 1)
 
 
 @pytest.mark.parametrize("object_name", ["block", "manifest"])

@@ -251,7 +251,8 @@ class Scenario:
                 self.check_directory(restored_directory, name)
             elif subcommand == "restore" and after.get(name):
                 self.restore_backup(name, restored_directory)
-            if subcommand in ("create", "prune") and not fault:
+            reports_damage = subcommand == "prune" and status == 1 and not all(before.values())
+            if subcommand in ("create", "prune") and not fault and not reports_damage:
                 assert status == 0, subcommand
         shutil.rmtree(restored_directory, ignore_errors=True)
         listed = self.repository.list_backups()

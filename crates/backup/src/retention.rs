@@ -113,13 +113,14 @@ async fn reread_manifest(
 }
 
 /// Deletes the backups that have `keep_count` intact successors, and calls `report` with a line for each
-/// deleted or damaged backup. Their blocks stay until the next garbage collection.
+/// deleted or damaged backup. Their blocks stay until the next garbage collection. Returns the names of
+/// the remaining backups that it has found to be damaged.
 pub async fn delete_expired_backups(
     repository: &Repository,
     keep_count: usize,
     progress: &Progress,
     report: impl Fn(String),
-) -> Result<()> {
+) -> Result<Vec<String>> {
     let backups = list_backups(repository).await?;
     let report_block = |byte_count| progress.add_block(byte_count, true);
     let (mut verifier, mut outcomes) = (Verifier::new(repository, &report_block), HashMap::new());
@@ -151,7 +152,19 @@ pub async fn delete_expired_backups(
             report(format!("deleted backup {}", summary.name));
         }
     }
-    Ok(())
+    let mut damaged_names = Vec::new();
+    for backup in &backups {
+        let name = &backup.summary.name;
+        // Another command may have deleted it, and then its blocks.
+        if (backup.damage.is_some() || outcomes.get(name) == Some(&false))
+            && reread_manifest(repository, &backup.summary)
+                .await?
+                .is_some()
+        {
+            damaged_names.push(name.clone());
+        }
+    }
+    Ok(damaged_names)
 }
 
 /// Returns the bytes that it has freed, or `None` if it has to leave them to a running backup.

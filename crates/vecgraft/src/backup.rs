@@ -213,12 +213,17 @@ async fn run_repository_command(command: RepositoryCommand) -> Result<()> {
             delete_backups(repository, &names).await?;
         }
         Prune { keep, .. } => {
+            let mut damaged_names = Vec::new();
             if let Some(count) = keep {
                 let report = |line| println!("{line}");
                 let deletion = delete_expired_backups(repository, count as usize, progress, report);
-                report_progress(progress, deletion).await?;
+                damaged_names = report_progress(progress, deletion).await?;
             }
             delete_backups(repository, &[]).await?;
+            ensure!(
+                damaged_names.is_empty(),
+                "the backups {damaged_names:?} are damaged: create a new one, and delete them"
+            );
         }
     }
     Ok(())
