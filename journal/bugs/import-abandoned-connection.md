@@ -6,7 +6,7 @@ Found by an independent tester (a model), whose part was the operator's tools.
 
 **Cause.** Closing a socket in order keeps sending its data, for minutes, and also after the process has ended.
 
-**Fix.** The import sets `SO_LINGER` to 0, so a close or a kill drops the queue. Rows that a proxy has already taken remain a [late write](../../docs/guarantees.md#repeated-and-late-writes). A resent row still overwrites another client's write since its first sending: only a version could tell, and a row has none.
+**Fix.** The import sets `SO_LINGER` to 0, so a close or a kill drops the queue. Rows that a proxy has already taken remain a [late write](../../docs/guarantees.md#repeated-and-late-writes). A resent row was [another bug](import-resends-applied-rows.md).
 
 **Cost.** A node sees a reset in place of an orderly close.
 

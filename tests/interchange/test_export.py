@@ -62,6 +62,40 @@ def test_import_an_export_to_equal_documents(cluster, primary, tmp_path):
     assert list(tmp_path.glob("*.partial")) == []
 
 
+@pytest.mark.parametrize("name", ["a.parquet", "a.jsonl"])
+def test_import_an_export_with_values_that_its_index_refuses(cluster, primary, tmp_path, name):
+    schema = "n NUMERIC g GEO v VECTOR HNSW 6 TYPE FLOAT32 DIM 2 DISTANCE_METRIC COSINE"
+    create_index = ("FT.CREATE", "i", "SCHEMA", *schema.split())
+    valid = {b"n": b"1", b"g": b"2,3", b"v": encode_vector([1, 2]), b"text": b"x" * 2000}
+    changes = [{}, {b"n": b"cheap"}, {b"g": b""}, {b"v": b"short"}, {b"v": bytes(8)}]
+    documents = {
+        b"%d" % index: (valid | change, 4_000_000_000_000 if index % 2 else -1)
+        for index, change in enumerate(changes)
+    }
+    write_documents(primary.connect(), documents)
+    primary.execute(*create_index)
+    run_command(f"export {name} --address {primary.address}", tmp_path)
+    target = cluster.start_primary()
+    replica = cluster.start_replica(target)
+    target.execute(*create_index)
+    # An indexed hash leaves the index, and keeps its other fields.
+    write_documents(target.connect(), {b"1": (valid | {b"own": b"y" * 2000}, -1)})
+    documents[b"1"][0][b"own"] = b"y" * 2000
+    search = ("FT.SEARCH", "i", "*=>[KNN 9 @v $q]", "PARAMS", 2, "q", valid[b"v"], "NOCONTENT")
+    for _ in range(2):
+        run_command(f"import {name} --address {target.address}", tmp_path)
+        for node in (target, replica.wait_until_serving(target.get_position())):
+            assert read_documents(node.connect()) == documents
+            assert node.execute(*search) == [1, b"0"]
+    target.execute("HSET", "1", "n", 2)
+    assert target.execute(*search)[0] == 2
+
+    # A value that its own index accepted is still checked.
+    target.execute("FLUSHALL")
+    target.execute("FT.CREATE", "i", "SCHEMA", "g", "NUMERIC")
+    assert 'field "g"' in run_command(f"import {name} --address {target.address}", tmp_path, 1)
+
+
 def test_write_files_that_other_readers_parse(cluster, primary, tmp_path):
     primary.execute(*CREATE_INDEX.split())
     write_documents(primary.connect(), create_products(100))

@@ -49,6 +49,7 @@ EXPECTATIONS = {
         "HSETEX": "k FIELDS 1 n 2",
         "HDEL": "k n",
         "WITHVERSION": "1 HSET k n 2",
+        "_HSETUNCHECKED": "k f v",
         "_UNCHANGED": "0 0 k",
     }
     | dict.fromkeys(["HSET", "HMSET", "HSETNX", "HINCRBY", "HINCRBYFLOAT"], "k n 2")

@@ -9,7 +9,7 @@ pub const KEY_COLUMN: &str = "__key";
 /// Replaces `KEY_COLUMN` in a Parquet row whose key is not UTF-8.
 pub const BINARY_KEY_COLUMN: &str = "__binary_key";
 pub const EXPIRY_COLUMN: &str = "__expiry_unix_ms";
-/// Pairs of a name and a value, for the fields that fit no column.
+/// Pairs of a name and a value, for the fields that fit no column or that an index refuses.
 pub const OTHER_FIELDS_COLUMN: &str = "__other_fields";
 pub const RESERVED_COLUMNS: [&str; 4] = [
     KEY_COLUMN,
@@ -108,6 +108,8 @@ pub struct Row {
     pub expiry_unix_ms: Option<u64>,
     /// Has no `Value::Map`: members have names such as `size.eu`.
     pub values: Vec<(Bytes, Value)>,
+    /// The indexes in `values` of those from `OTHER_FIELDS_COLUMN`.
+    pub other_field_range: std::ops::Range<usize>,
 }
 
 impl Row {
@@ -125,7 +127,11 @@ impl Row {
                     row.key = Some(Bytes::copy_from_slice(key));
                 }
                 EXPIRY_COLUMN => row.expiry_unix_ms = Some(parse_expiry(&value)?),
-                OTHER_FIELDS_COLUMN => row.values.extend(parse_pairs(value)?),
+                OTHER_FIELDS_COLUMN => {
+                    let start = row.values.len();
+                    row.values.extend(parse_pairs(value)?);
+                    row.other_field_range = start..row.values.len();
+                }
                 _ => row.push_value(name, value),
             }
         }

@@ -109,6 +109,11 @@ pub fn list_definitions<'a>(
     })
 }
 
+/// A hash can have such a value if it was written before the index or its field was created.
+pub fn is_refused_value(indexes: &[Index], key: &[u8], field: &[u8], value: &[u8]) -> bool {
+    list_definitions(indexes, key, field).any(|(_, own)| own.check_value(value).is_err())
+}
+
 fn parse_type(entries: &Reply) -> Result<FieldType> {
     use ElementType::{BFloat16, Float16, Float32, Float64};
     Ok(match entries.find_entry("type")?.get_text()? {
@@ -149,15 +154,14 @@ pub fn decode_vector(
 ) -> Option<Vec<f32>> {
     let is_match = |(_, field_type): (_, &FieldType)| {
         matches!(field_type, FieldType::Vector { format, .. }
-            if format.element_type == ElementType::Float32 && format.get_byte_count() == value.len())
+            if format.element_type == ElementType::Float32)
+            && field_type.check_value(value).is_ok()
     };
     let mut definitions = list_definitions(indexes, key, field).peekable();
     if definitions.peek().is_none() || !definitions.all(is_match) {
         return None;
     }
-    let floats = Vec::from_iter(value.as_chunks().0.iter().copied().map(f32::from_le_bytes));
-    floats
-        .iter()
-        .all(|float| float.is_finite())
-        .then_some(floats)
+    Some(Vec::from_iter(
+        value.as_chunks().0.iter().copied().map(f32::from_le_bytes),
+    ))
 }

@@ -33,7 +33,14 @@ pub fn receive_success(connection: &mut Connection) -> Result<Reply> {
     }
 }
 
-/// Repeats `attempt` after a network error or a transient refusal.
+/// Returns true for a network error or a transient refusal.
+pub fn is_transient(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_none_or(|Refusal { message, .. }| {
+        TRANSIENT_ERROR_PREFIXES.contains(&get_error_prefix(message))
+    })
+}
+
+/// Repeats `attempt` after a transient error.
 pub fn retry_attempt<Output>(mut attempt: impl FnMut() -> Result<Output>) -> Result<Output> {
     let mut first_failure_time = None;
     loop {
@@ -41,9 +48,7 @@ pub fn retry_attempt<Output>(mut attempt: impl FnMut() -> Result<Output>) -> Res
             Ok(output) => return Ok(output),
             Err(error) => error,
         };
-        if let Some(Refusal { message, .. }) = error.downcast_ref()
-            && !TRANSIENT_ERROR_PREFIXES.contains(&get_error_prefix(message))
-        {
+        if !is_transient(&error) {
             return Err(error);
         }
         let failure_time = first_failure_time.get_or_insert_with(|| {

@@ -125,6 +125,11 @@ pub enum WriteCommand {
         fields: Vec<(Bytes, Bytes)>,
         replies_ok: bool,
     },
+    /// An import's `HSET`, after which an index that refuses a value excludes the hash, as in a backfill.
+    HashSetUnchecked {
+        key: Bytes,
+        fields: Vec<(Bytes, Bytes)>,
+    },
     HashSetIfAbsent {
         key: Bytes,
         field: Bytes,
@@ -213,6 +218,7 @@ impl WriteCommand {
         use WriteCommand::*;
         match self {
             HashSet { key, .. }
+            | HashSetUnchecked { key, .. }
             | HashSetIfAbsent { key, .. }
             | HashSetGuarded { key, .. }
             | HashDelete { key, .. }

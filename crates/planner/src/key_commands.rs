@@ -25,6 +25,43 @@ impl<'a> BatchPlan<'a> {
         for (name, value) in fields.clone() {
             check_written_field(&self.overlay.catalog, key, name, &value)?;
         }
+        self.store_fields(key, fields)
+    }
+
+    /// Recreates the hash outside all indexes, each of which then checks it as a whole. Its only error fails
+    /// the transaction.
+    pub(crate) fn set_unchecked_fields(
+        &mut self,
+        key: &'a [u8],
+        fields: &'a [(Bytes, Bytes)],
+    ) -> Result<(), CommandError> {
+        let entry_index = self.load_for_edit(key, 0);
+        let (mut document, mut all_fields) = (DecodedDocument::new(key), Vec::new());
+        if let Some(old_document) = &self.overlay.entries[entry_index].current {
+            document.expiry_unix_ms = old_document.expiry_unix_ms;
+            all_fields.extend(old_document.fields.iter().map(|field| {
+                let value = field
+                    .read_value(&self.overlay.state.tables, &mut Vec::new())
+                    .to_vec();
+                (field.name, Cow::Owned(value))
+            }));
+        }
+        all_fields.extend(
+            fields
+                .iter()
+                .map(|(name, value)| (&name[..], value[..].into())),
+        );
+        self.delete_key(key);
+        self.overlay.entries[entry_index].current = Some(document.into());
+        self.store_fields(key, all_fields.into_iter()).map(drop)
+    }
+
+    /// The indexes that contain the hash must accept `fields`.
+    fn store_fields(
+        &mut self,
+        key: &'a [u8],
+        fields: impl ExactSizeIterator<Item = (&'a [u8], Cow<'a, [u8]>)> + Clone,
+    ) -> Result<usize, CommandError> {
         let entry_index = self.load_fields(key, fields.clone().map(|(name, _)| name));
         let (tables, mut empty_document) = (&self.overlay.state.tables, DecodedDocument::new(key));
         empty_document.catalog_version = self.overlay.catalog.version;
@@ -55,7 +92,7 @@ impl<'a> BatchPlan<'a> {
         {
             // The limit leaves out the lengths of the fields.
             self.load_for_edit(key, 0);
-            return self.set_fields(key, fields);
+            return self.store_fields(key, fields);
         }
         if byte_count > MAX_DOCUMENT_BYTES {
             return Err(CommandError::LimitExceeded(format!(

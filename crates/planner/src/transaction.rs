@@ -205,6 +205,9 @@ impl<'a> BatchPlan<'a> {
                     reply_integer(added_count)
                 })
             }
+            WriteCommand::HashSetUnchecked { key, fields } => {
+                self.set_unchecked_fields(key, fields).map(|()| Reply::OK)
+            }
             WriteCommand::HashSetIfAbsent { key, field, value } => {
                 self.set_absent_field(key, field, value).map(reply_integer)
             }
@@ -264,6 +267,7 @@ fn adds_data(command: &DataCommand) -> bool {
         command.get_unversioned_write(),
         Some(
             HashSet { .. }
+                | HashSetUnchecked { .. }
                 | HashSetIfAbsent { .. }
                 | HashSetGuarded { .. }
                 | HashIncrement { .. }

@@ -2,7 +2,7 @@
 
 use crate::row::{BASE64_MEMBER, EXPIRY_COLUMN, KEY_COLUMN, OTHER_FIELDS_COLUMN, get_column_name};
 use crate::scan::Document;
-use crate::schema::{Index, decode_vector};
+use crate::schema::{Index, decode_vector, is_refused_value};
 use anyhow::Result;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::ser::{Serialize, SerializeMap, Serializer};
@@ -50,8 +50,10 @@ pub fn encode_lines(documents: &[Document], indexes: &[Index]) -> Result<Vec<u8>
             ) {
                 (Some(column), Some(floats)) => object
                     .serialize_entry(column, &Vec::from_iter(floats.into_iter().map(Element)))?,
-                (Some(column), None) => object.serialize_entry(column, &Binary(value))?,
-                (None, _) => other_fields.push([Binary(name), Binary(value)]),
+                (Some(column), None) if !is_refused_value(indexes, &document.key, name, value) => {
+                    object.serialize_entry(column, &Binary(value))?
+                }
+                _ => other_fields.push([Binary(name), Binary(value)]),
             }
         }
         if !other_fields.is_empty() {

@@ -5,7 +5,7 @@ use crate::row::{
     BINARY_KEY_COLUMN, EXPIRY_COLUMN, KEY_COLUMN, OTHER_FIELDS_COLUMN, get_column_name,
 };
 use crate::scan::Document;
-use crate::schema::{FieldType, Index, decode_vector};
+use crate::schema::{FieldType, Index, decode_vector, is_refused_value};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use fs_err::File;
@@ -132,7 +132,8 @@ impl ColumnBuffers {
                     !floats.is_empty()
                 } else {
                     let value = value.filter(|value| {
-                        column.kind == ColumnKind::Binary || str::from_utf8(value).is_ok()
+                        (column.kind == ColumnKind::Binary || str::from_utf8(value).is_ok())
+                            && !is_refused_value(indexes, &document.key, name, value)
                     });
                     leaf.push_bytes(value);
                     value.is_some()

@@ -3,14 +3,17 @@
 use super::field::{FieldRules, InvalidElement};
 use super::options::Mapping;
 use crate::row::{Row, format_names, quote_name};
-use crate::schema::{Index, list_definitions};
+use crate::schema::{Index, is_refused_value, list_definitions};
 use crate::source::{FileFormat, Input};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
-use vecgraft_client::resp::encode_command;
+use vecgraft_client::resp::{ReplyBuffer, encode_command};
 use vecgraft_model::POSITION_FIELD;
+
+/// Like `HSET`, but an index that refuses a value only excludes the hash.
+const UNCHECKED_COMMAND: &[u8] = b"_HSETUNCHECKED";
 
 /// A name and a value.
 type Field<'row> = (&'row [u8], Cow<'row, [u8]>);
@@ -20,6 +23,8 @@ pub struct Hash<'row> {
     pub fields: Vec<Field<'row>>,
     /// `None` leaves that of an existing hash.
     pub expiry: Option<Expiry>,
+    /// An index refuses a value that an export has set apart. All other values have been checked.
+    pub needs_unchecked_write: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -28,18 +33,31 @@ pub enum Expiry {
     Never,
 }
 
-/// One row's share of `Commands::bytes`.
+/// The commands of one row.
 pub struct Write {
     pub row_number: u64,
     pub key: Bytes,
-    /// The last reply has a position.
-    pub reply_count: usize,
+    /// The first sets the fields.
+    pub commands: Vec<u8>,
+    pub command_count: usize,
 }
 
-#[derive(Default)]
-pub struct Commands {
-    pub bytes: Vec<u8>,
-    pub writes: Vec<Write>,
+impl Write {
+    /// Returns the names and values that a node checks against its indexes.
+    pub fn decode_checked_fields(&self) -> Result<Vec<(Bytes, Bytes)>> {
+        let (mut buffer, mut source) = (ReplyBuffer::default(), &self.commands[..]);
+        while !source.is_empty() {
+            buffer.fill_from(&mut source)?;
+        }
+        let command = buffer.pop_reply()?.context("the command is incomplete")?;
+        let arguments = command.get_elements()?;
+        if arguments[0].get_bytes()? == UNCHECKED_COMMAND {
+            return Ok(Vec::new());
+        }
+        (arguments[2..].as_chunks().0.iter())
+            .map(|[name, value]| Ok((name.share_bytes()?, value.share_bytes()?)))
+            .collect()
+    }
 }
 
 pub struct Encoder<'a> {
@@ -53,47 +71,42 @@ pub struct Encoder<'a> {
 
 impl Encoder<'_> {
     /// `first_ordinal` counts the rows of all inputs before `rows`.
-    pub fn encode_rows(&self, input: &Input, rows: &[Row], first_ordinal: u64) -> Result<Commands> {
-        let mut commands = Commands::default();
+    pub fn encode_rows(
+        &self,
+        input: &Input,
+        rows: &[Row],
+        first_ordinal: u64,
+    ) -> Result<Vec<Write>> {
+        let mut writes = Vec::with_capacity(rows.len());
         for (row, ordinal) in rows.iter().zip(first_ordinal..) {
-            let Some(Hash {
-                key,
-                fields,
-                expiry,
-            }) = self.build_hash(input, row, ordinal)?
-            else {
+            let Some(hash) = self.build_hash(input, row, ordinal)? else {
                 continue;
             };
-            let mut arguments = vec![&b"WITHPOSITION"[..], b"HSET", &key];
-            arguments.extend(fields.iter().flat_map(|(name, bytes)| [*name, bytes]));
-            let unix_ms;
-            let expiry_command: Option<&[&[u8]]> = match expiry {
-                None => None,
-                Some(Expiry::Never) => Some(&[b"PERSIST", &key]),
-                Some(Expiry::UnixMs(number)) => {
-                    unix_ms = number.to_string();
-                    Some(&[b"PEXPIREAT", &key, unix_ms.as_bytes()])
-                }
+            let name = match hash.needs_unchecked_write {
+                true => UNCHECKED_COMMAND,
+                false => b"HSET",
             };
-            let command_list: &[&[&[u8]]] = match expiry_command {
-                None => &[&arguments],
-                Some(command) => &[
-                    &[b"MULTI"],
-                    &arguments[1..],
-                    command,
-                    &[b"WITHPOSITION", b"EXEC"],
-                ],
-            };
-            for command in command_list {
-                encode_command(&mut commands.bytes, command);
+            let mut arguments = vec![name, &hash.key];
+            arguments.extend(hash.fields.iter().flat_map(|(name, bytes)| [*name, bytes]));
+            let byte_count: usize = arguments.iter().map(|own| own.len() + 16).sum();
+            let mut commands = Vec::with_capacity(byte_count + hash.key.len() + 64);
+            encode_command(&mut commands, &arguments);
+            match hash.expiry {
+                None => {}
+                Some(Expiry::Never) => encode_command(&mut commands, &[b"PERSIST", &hash.key]),
+                Some(Expiry::UnixMs(unix_ms)) => encode_command(
+                    &mut commands,
+                    &[b"PEXPIREAT", &hash.key, unix_ms.to_string().as_bytes()],
+                ),
             }
-            commands.writes.push(Write {
+            writes.push(Write {
                 row_number: row.number,
-                reply_count: command_list.len(),
-                key: key.clone(),
+                key: hash.key.clone(),
+                commands,
+                command_count: 1 + usize::from(hash.expiry.is_some()),
             });
         }
-        Ok(commands)
+        Ok(writes)
     }
 
     /// Returns `None` for a row that has no value to store, or a whole key without `--prefix`.
@@ -114,10 +127,11 @@ impl Encoder<'_> {
         let expiry =
             (row.expiry_unix_ms.map(Expiry::UnixMs)).or(row.key.is_some().then_some(Expiry::Never));
         match self.encode_fields(&key, row) {
-            Ok(fields) => Ok((!fields.is_empty()).then_some(Hash {
+            Ok((fields, needs_unchecked_write)) => Ok((!fields.is_empty()).then_some(Hash {
                 key,
                 fields,
                 expiry,
+                needs_unchecked_write,
             })),
             Err(error) => Err(match error.downcast_ref() {
                 Some(InvalidElement {
@@ -135,24 +149,12 @@ impl Encoder<'_> {
 
     /// Fails like `build_hash`, and also if a node would refuse one of the values.
     pub fn check_row(&self, input: &Input, row: &Row, ordinal: u64) -> Result<()> {
-        let Some(Hash { key, fields, .. }) = self.build_hash(input, row, ordinal)? else {
+        let hash = self.build_hash(input, row, ordinal)?;
+        let Some(Hash { key, fields, .. }) = hash.filter(|hash| !hash.needs_unchecked_write) else {
             return Ok(());
         };
-        let check_field = |(name, bytes): &Field| {
-            ensure!(
-                *name != POSITION_FIELD,
-                "the field name {} is reserved",
-                quote_name(name)
-            );
-            for (index, field_type) in list_definitions(self.indexes, &key, name) {
-                field_type.check_value(bytes).map_err(|reason| {
-                    let (name, index_name) = (quote_name(name), quote_name(&index.name));
-                    anyhow!("field {name} of the index {index_name} {reason}")
-                })?;
-            }
-            Ok(())
-        };
-        (fields.iter().try_for_each(check_field))
+        (fields.iter())
+            .try_for_each(|(name, bytes)| check_field(self.indexes, &key, name, bytes))
             .with_context(|| input.describe_row(row.number, row.key.as_deref()))
     }
 
@@ -187,12 +189,24 @@ impl Encoder<'_> {
         Ok(Some(key.into()))
     }
 
-    fn encode_fields<'row>(&'row self, key: &[u8], row: &'row Row) -> Result<Vec<Field<'row>>> {
-        let mut fields = Vec::with_capacity(row.values.len());
-        for (column, value) in &row.values {
+    /// Also returns `Hash::needs_unchecked_write`.
+    fn encode_fields<'row>(
+        &'row self,
+        key: &[u8],
+        row: &'row Row,
+    ) -> Result<(Vec<Field<'row>>, bool)> {
+        let (mut fields, mut refused_fields) = (Vec::with_capacity(row.values.len()), Vec::new());
+        for (index, (column, value)) in row.values.iter().enumerate() {
             let Some(name) = self.mapping.get_field_name(column, row.key.is_some()) else {
                 continue;
             };
+            if row.other_field_range.contains(&index)
+                && let Some(bytes) = value.get_scalar()
+                && is_refused_value(self.indexes, key, name, bytes)
+            {
+                refused_fields.push((name, bytes.into()));
+                continue;
+            }
             let bytes = FieldRules::from_definitions(list_definitions(self.indexes, key, name))
                 .and_then(|mut rules| {
                     rules.is_named_as_vector = self.mapping.is_vector_field(name);
@@ -202,12 +216,34 @@ impl Encoder<'_> {
                 .with_context(|| format!("field {}", quote_name(name)))?;
             fields.extend(bytes.map(|bytes| (name, bytes)));
         }
+        let needs_unchecked_write = !refused_fields.is_empty();
+        if needs_unchecked_write {
+            (fields.iter())
+                .try_for_each(|(name, bytes)| check_field(self.indexes, key, name, bytes))?;
+            fields.append(&mut refused_fields);
+        }
         fields.sort_by_key(|(name, _)| *name);
         if let Some(pair) = fields.windows(2).find(|pair| pair[0].0 == pair[1].0) {
             bail!("two columns go to the field {}", quote_name(pair[0].0));
         }
-        Ok(fields)
+        Ok((fields, needs_unchecked_write))
     }
+}
+
+/// Fails if a node with `indexes` refuses to set this field.
+pub fn check_field(indexes: &[Index], key: &[u8], name: &[u8], value: &[u8]) -> Result<()> {
+    ensure!(
+        name != POSITION_FIELD,
+        "the field name {} is reserved",
+        quote_name(name)
+    );
+    for (index, field_type) in list_definitions(indexes, key, name) {
+        field_type.check_value(value).map_err(|reason| {
+            let (name, index_name) = (quote_name(name), quote_name(&index.name));
+            anyhow!("field {name} of the index {index_name} {reason}")
+        })?;
+    }
+    Ok(())
 }
 
 fn find_id<'row>(row: &'row Row, key_column: &str) -> Result<&'row [u8]> {

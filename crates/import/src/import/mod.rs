@@ -8,6 +8,7 @@ mod preparation;
 mod reader;
 mod sender;
 mod stored_rows;
+mod transaction;
 
 pub use options::ImportOptions;
 
@@ -73,17 +74,23 @@ pub fn run_import(options: ImportOptions) -> Result<()> {
     schema.create_named_index(&mut session)?;
 
     let mut reader = Reader::new(&inputs, mapping, cursor);
-    let mut sender = Sender::new(&mut session, &inputs, checkpoint, checkpoint_file);
+    let mut sender = Sender::new(
+        &mut session,
+        &inputs,
+        &schema.indexes,
+        checkpoint,
+        checkpoint_file,
+    );
     let encode_batch = |batch: InputBatch| {
         let cursor = batch.cursor;
-        let commands =
+        let writes =
             batch.convert_rows(|input, rows, ordinal| encoder.encode_rows(input, rows, ordinal))?;
-        Ok((commands, cursor))
+        Ok((writes, cursor))
     };
     let result = run_pipeline(
         || reader.read_batch(),
         encode_batch,
-        |(commands, cursor)| sender.send_batch(commands, cursor),
+        |(writes, cursor)| sender.send_batch(writes, cursor),
     );
     print_summary(&sender.finish_import(result)?, start_time);
     Ok(())

@@ -222,6 +222,7 @@ impl Source for RedisSource {
             values: Vec::from_iter(
                 (document.fields.into_iter()).map(|(name, bytes)| (name, Value::Bytes(bytes))),
             ),
+            ..Row::default()
         };
         Ok(Some(Batch {
             row_count: page.documents.len(),

@@ -109,16 +109,28 @@ pub(super) fn parse_index_info(arguments: &mut Arguments) -> ParsedRead {
 }
 
 pub(super) fn parse_hash_set(arguments: &mut Arguments, replies_ok: bool) -> ParsedWrite {
-    let key = arguments.take_bytes("key")?;
+    Ok(WriteCommand::HashSet {
+        key: arguments.take_bytes("key")?,
+        fields: take_fields(arguments)?,
+        replies_ok,
+    })
+}
+
+pub(super) fn parse_unchecked_hash_set(arguments: &mut Arguments) -> ParsedWrite {
+    Ok(WriteCommand::HashSetUnchecked {
+        key: arguments.take_bytes("key")?,
+        fields: take_fields(arguments)?,
+    })
+}
+
+fn take_fields(
+    arguments: &mut Arguments,
+) -> Result<Vec<(bytes::Bytes, bytes::Bytes)>, CommandError> {
     let mut fields = Vec::new();
     while fields.is_empty() || !arguments.is_empty() {
         fields.push((take_field_name(arguments)?, arguments.take_bytes("value")?));
     }
-    Ok(WriteCommand::HashSet {
-        key,
-        fields,
-        replies_ok,
-    })
+    Ok(fields)
 }
 
 pub(super) fn parse_guarded_hash_set(arguments: &mut Arguments) -> ParsedWrite {

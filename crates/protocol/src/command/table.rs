@@ -123,6 +123,7 @@ static COMMANDS: &[CommandSpec] = {
         Spec("PEXPIREAT",      ReadWrite, FirstArgument, Write(|arguments| data::parse_expire(arguments, 1, ExpiryTime::UnixMs))),
         Spec("PERSIST",        ReadWrite, FirstArgument, Write(data::parse_persist)),
         Spec("WITHVERSION",    ReadWrite, Nested,        Write(parse_versioned_write)),
+        Spec("_HSETUNCHECKED", ReadWrite, FirstArgument, Write(data::parse_unchecked_hash_set)),
         Spec("_UNCHANGED",     ReadWrite, Keyspace,      Write(data::parse_unchanged_check)),
         Spec("FLUSHALL",       Operator,  Keyspace,      Write(data::parse_flush_all)),
         Spec("FLUSHDB",        Operator,  Keyspace,      Write(data::parse_flush_all)),
