@@ -15,7 +15,7 @@
 
 The first attempt took a read replica that does not serve for evidence. But a fenced voter reports itself as one, with the current voters.
 
-A tie remains between two groups of several voters whose disks were all copied at one stop. A running router then keeps its history until it restarts.
+A tie remains between two groups whose disks were all copied at one stop. They are symmetric, so no rule can select the right one, and two routers that each took their first would split their clients' writes. A new router now uses neither, as with two clusters, until both nodes report and one is ranked lower. A running router keeps its own, which alone has the writes that it has acknowledged.
 
 **Cost.** A connection that has seen the history that the router leaves gets one `ERR`.
 

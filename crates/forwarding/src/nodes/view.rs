@@ -5,6 +5,7 @@
 
 use super::reports::NodeReport;
 use crate::{AbandonedPositions, LinkError, Target};
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -89,6 +90,8 @@ pub struct ClusterView {
     /// The leaderships that the router has taken for those of old disks.
     old_disk_nonces: BTreeSet<u64>,
     abandoned_positions: Vec<Range<Position>>,
+    /// Nodes of two diverged histories between which the first selection could not decide.
+    tied_addresses: Option<[NodeAddress; 2]>,
     list_time: Option<Instant>,
 }
 
@@ -103,6 +106,7 @@ impl ClusterView {
             evidence: HistoryEvidence::default(),
             old_disk_nonces: BTreeSet::new(),
             abandoned_positions: Vec::new(),
+            tied_addresses: None,
             list_time: None,
         }
     }
@@ -223,7 +227,10 @@ impl ClusterView {
         }
         let is_first_selection = self.lineage.get_cluster_id().is_none()
             && self.nodes.values().all(|entry| entry.result.is_some())
-            && self.list_clusters().len() == 1;
+            && self.list_clusters().len() == 1
+            // The failure of one copy does not show which one was meant.
+            && (self.tied_addresses.iter().flatten())
+                .all(|tied| self.iterate_reports().any(|(address, _)| address == tied));
         if is_first_selection {
             // The only node with data can have failed since its report.
             let first = (self.iterate_reports().map(|(_, report)| report))
@@ -240,6 +247,30 @@ impl ClusterView {
                 self.follow_history(&report, is_first_selection);
             }
         }
+        if is_first_selection && let Some(addresses) = self.find_tie() {
+            *self = Self {
+                nodes: std::mem::take(&mut self.nodes),
+                tied_addresses: Some(addresses),
+                ..Self::new(&[])
+            };
+        }
+    }
+
+    /// Returns a node of the selected history, and one of a diverged history with the same evidence.
+    fn find_tie(&self) -> Option<[NodeAddress; 2]> {
+        let has_diverged = |lineage: &Lineage, position, other: &Lineage| {
+            let relation = lineage.compare_history(position, other);
+            matches!(relation, HistoryRelation::Diverged { .. })
+        };
+        let (other_address, _) = self.iterate_reports().find(|(_, report)| {
+            self.is_in_cluster(report)
+                && has_diverged(&self.lineage, self.position, &report.lineage)
+                && has_diverged(&report.lineage, report.position, &self.lineage)
+                && self.compare_evidence(report, true).is_eq()
+        })?;
+        let (own_address, _) = (self.iterate_reports())
+            .find(|(_, own)| own.lineage.get_latest_nonce() == self.lineage.get_latest_nonce())?;
+        Some([own_address.clone(), other_address.clone()])
     }
 
     /// Returns one address for each cluster id.
@@ -277,7 +308,7 @@ impl ClusterView {
             }
             (HistoryRelation::Superseded { .. }, _) => true,
             (HistoryRelation::Diverged { .. }, HistoryRelation::Diverged { .. }) => {
-                let is_later = self.has_selected_old_disk(report, is_first_selection);
+                let is_later = self.compare_evidence(report, is_first_selection).is_gt();
                 self.old_disk_nonces.extend(match is_later {
                     true => own_nonce,
                     false if report.status.role == NodeRole::Primary => {
@@ -315,9 +346,9 @@ impl ClusterView {
         (self.lineage, self.position) = (report.lineage.clone(), report.position);
     }
 
-    /// Returns whether the selected history, and not that of `report`, began on an old disk. One has,
+    /// Returns `Greater` if the selected history, and not that of `report`, began on an old disk. One has,
     /// because they have diverged without a force.
-    fn has_selected_old_disk(&self, report: &NodeReport, is_first_selection: bool) -> bool {
+    fn compare_evidence(&self, report: &NodeReport, is_first_selection: bool) -> Ordering {
         let evidence = HistoryEvidence::from_report(report);
         let is_known_old_disk = self.old_disk_nonces.iter().any(|&nonce| {
             let position = Position(0);
@@ -341,8 +372,12 @@ impl ClusterView {
                     && (is_first_selection || !(is_durable || is_known_old_disk)),
             )
         };
-        get_rank(&report.lineage, report.position, evidence, &self.lineage)
-            > get_rank(&self.lineage, self.position, self.evidence, &report.lineage)
+        get_rank(&report.lineage, report.position, evidence, &self.lineage).cmp(&get_rank(
+            &self.lineage,
+            self.position,
+            self.evidence,
+            &report.lineage,
+        ))
     }
 
     /// A deposed primary does not know the latest leadership, whatever it takes itself for.
@@ -399,6 +434,12 @@ impl ClusterView {
             return Some(format!(
                 "--cluster names nodes of several clusters, so none is used: {}",
                 Vec::from_iter(clusters).join(", ")
+            ));
+        }
+        if let (None, Some([first, second])) = (self.lineage.get_cluster_id(), &self.tied_addresses)
+        {
+            return Some(format!(
+                "{first} and {second} are in two diverged copies of one cluster, so neither is used: stop one copy, and restart the router"
             ));
         }
         let mut problem = match (routes.read_targets.is_empty(), routes.primary) {

@@ -323,6 +323,29 @@ fn keep_a_restored_primary_beside_a_replica_of_its_rejected_old_disk() {
 }
 
 #[test]
+fn use_neither_of_two_copies_of_a_cluster_at_the_start() {
+    let [own, copy] = [("a", 2), ("b", 3)].map(|(address, nonce)| {
+        let mut report =
+            create_report(address, NodeRole::Primary, &[FIRST, (nonce, 40, false)], 90);
+        report.status.is_durable = true;
+        report
+    });
+    let mut view = create_view();
+    record_reports(&mut view, &[own.clone(), copy.clone()]);
+    assert_eq!(format_routes(&view), ":");
+    record_reports(&mut view, std::slice::from_ref(&copy));
+    assert_eq!(format_routes(&view), ":");
+    assert!(view.describe_problem().unwrap().contains("diverged copies"));
+    let mut fenced = copy.clone();
+    (fenced.status.role, fenced.status.state) = (NodeRole::ReadReplica, ServingState::CatchingUp);
+    record_reports(&mut view, &[own.clone(), fenced]);
+    assert_eq!(format_routes(&view), "a:a");
+    // A running router keeps the copy that has the writes which it has acknowledged.
+    record_reports(&mut view, &[own, copy]);
+    assert_eq!(format_routes(&view), "a:a");
+}
+
+#[test]
 fn use_no_cut_off_replica_beside_a_primary() {
     let mut view = create_view();
     let mut reports = [
