@@ -72,7 +72,9 @@ impl Users {
     pub fn parse_users(text: &str, secrets: &[&[u8]]) -> anyhow::Result<Self> {
         let secret_tags = Vec::from_iter(secrets.iter().copied().map(PasswordTag::compute));
         let mut users = Self::default();
-        let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+        let lines = text.trim_start_matches('\u{feff}').lines();
+        // A carriage return also ends a line by itself.
+        let lines = lines.flat_map(|line| line.split('\r')).map(str::trim);
         for (line, line_number) in lines.zip(1..) {
             if !line.is_empty() && !line.starts_with('#') {
                 (users.add_line(line, &secret_tags))
@@ -182,6 +184,12 @@ mod tests {
         }
         assert_eq!(find_role(&users, "default", "b"), None);
         assert_eq!(find_role(&users, "default", "s3cret"), Some(Role::Operator));
+    }
+
+    #[test]
+    fn parse_a_file_with_only_carriage_returns() {
+        let users = parse_users("# users\rdefault read-only a\r").unwrap();
+        assert_eq!(find_role(&users, "default", "a"), Some(Role::ReadOnly));
     }
 
     #[test]
