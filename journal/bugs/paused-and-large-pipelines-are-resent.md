@@ -16,8 +16,19 @@ A complete pipeline looks like a paused one, so two kinds of client are exempt. 
 - For the same reason, a client that wrote a batch each second got errors for 4 s after a planned failover. Now only an applied write allows another pause. A second tester (a model) showed that its 5 s must count from the last piece, and not from that write.
 - Every pipeline that stayed behind for 1 s was read that far. A streaming load then held 84% of the budget, and another client's large reply evicted it. A client that streams and one that sends all before it reads look alike, so this was undone for pipelines that advance.
 
-**What remains.** A pause across a shutdown, of over 5 s, a second one, or one that ends within those 50 ms. A pipeline above a third of the budget that advances too slowly for a client with one timeout for all of it, or a stalled one above 27/32.
+**The second fix** took up three of the cases that this had left.
 
-**Cost.** One new pipeline within 5 s of one above 6 KB, across a failover, can get `NOREPLICAS`, where the client used to resend it silently. A stalled pipeline can fill the budget, and be evicted by a large request of another client.
+- *Further pauses.* A resumed pipeline now lasts for 0.9 s without a piece, and its refusals are withheld for that long. A client that waits for its replies therefore looks silent, and is closed after one refused batch. The first attempt only lengthened the timeout. The refusals were sent before the connection began to withhold, so such a client got errors for 3 s.
+- *A pause across a shutdown.* The drain waits for it, within its 3 s.
+- *A slow pipeline.* One that has sent an unversioned `HINCRBY` or `HINCRBYFLOAT` 1.5 s ago is read up to 27/32 of the budget, once. Other writes converge when they are repeated, so a bulk load keeps its share of 3/8.
 
-**Tests.** `test_send_no_readonly_to_a_pipeline_that_pauses_across_a_failover` and `test_read_a_pipeline_within_the_budget_before_the_timeout_of_its_client` in `tests/server/test_pipeline_safety.py`; `crates/server/src/connection/machine/tests`. `tests/known_issues/test_resent_pipelines.py` has cases that remain.
+**What no server can fix.** A node sees bytes and their times. It does not see whether the client has read a reply, because the client's kernel acknowledges that either way.
+
+1. *A longer pause.* For any time T, a pipeline that pauses for T sends the same bytes at the same times as two pipelines that are T apart. A Sentinel client leaves a former primary only after a close or `READONLY`, and resends its pipeline after either. So a node that ever moves the second client makes the first one resend, for some T. A process that ever exits does the same. The constants only select T.
+2. *A pipeline that goes on.* The same holds for one that outlasts the drain, and an endless stream.
+3. *A pipeline above the budget.* Its first writes are applied before its size is known. The node must then store the rest, or stop reading, and the client's timeout can be arbitrarily short.
+4. *A commit that outlasts the client's timeout.* The resend has the bytes of a new request.
+
+**Cost.** One new pipeline within 5 s of one above 6 KB, across a failover, can get `NOREPLICAS` after 0.9 s, where the client used to resend it silently. A shutdown takes up to 3 s longer within 5 s of such a pipeline. A stalled pipeline, or once a stream of increments, can fill the budget, and be evicted by a large request of another client.
+
+**Tests.** Those of pauses and of the budget at the end of `tests/server/test_pipeline_safety.py`, and `crates/server/src/connection/machine/tests`, whose simulation again has three pauses of 0.7 s. `tests/known_issues/test_resent_pipelines.py` has cases 1, 2 and 4.

@@ -2,8 +2,10 @@
 
 import contextlib
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import redis
 
 from harness import Cluster, wait_until
 from harness.raw_client import RawClient, encode_request
@@ -40,17 +42,36 @@ def test_apply_a_write_once_whose_client_has_timed_out_before_its_reply(cluster:
     assert primary.execute("HINCRBY", "counter", "n", 1) == 1
 
 
-@pytest.mark.xfail(
-    reason="a pipeline that advances is read ahead only up to 3/8 of the budget",
-    strict=True,
-    raises=TimeoutError,
-)
-def test_read_a_slow_pipeline_within_the_budget_before_the_timeout_of_its_client(
+@pytest.mark.xfail(reason="a resent request looks like a new one", strict=False)
+def test_apply_a_write_once_whose_commit_outlasts_the_timeout_of_its_client(
     cluster: Cluster,
 ) -> None:
-    primary = cluster.start_primary(max_client_memory="64mb")
+    primary, follower = cluster.start_voters((4, 2))
+    accepted_count = int(primary.get_info("stats")["total_connections_received"])
+
+    def has_resent() -> bool:
+        return int(primary.get_info("stats")["total_connections_received"]) > accepted_count + 1
+
+    with (
+        redis.Redis(host="127.0.0.1", port=primary.port, socket_timeout=0.1) as client,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        follower.pause()
+        result = executor.submit(client.hincrby, "counter", "n", 1)
+        wait_until(has_resent, "the second connection")
+        follower.resume()
+        assert result.result() == 1
+
+
+@pytest.mark.xfail(
+    reason="the rest of a pipeline looks like a new one", strict=True, raises=AssertionError
+)
+def test_answer_a_pipeline_that_pauses_for_six_seconds_across_a_failover(cluster: Cluster) -> None:
+    primary, *_ = cluster.start_voters()
     with RawClient(primary.port) as client:
-        client.socket.settimeout(5)
-        client.send_bytes(
-            INCREMENT + b"WAIT 1 100\n" * 100 + encode_request("EXISTS", bytes(1 << 20)) * 56
-        )
+        client.send_bytes(INCREMENT * 200)
+        wait_until(lambda: primary.execute("HGET", "counter", "n") == b"200", "the first piece")
+        primary.execute("FAILOVER")
+        time.sleep(6)
+        client.send_bytes(INCREMENT * 200)
+        assert b"READONLY" not in client.read_until_closed()

@@ -1,6 +1,7 @@
 """The node gives a stock client no reason to resend a write that was applied."""
 
 import contextlib
+import math
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -337,25 +338,76 @@ def test_refuse_all_or_none_of_a_pipeline_while_the_node_takes_over(cluster: Clu
     assert mixed_replies == []
 
 
+def send_piece(client: RawClient, last_time: float, max_pause_s: float) -> float:
+    """Returns a time before this piece. `max_pause_s` is just below the documented limit."""
+    start_time = time.monotonic()
+    with contextlib.suppress(ConnectionError):
+        client.send_bytes(INCREMENT * 200)
+    if time.monotonic() - last_time > max_pause_s:
+        pytest.skip("the machine paused this client for longer than a pipeline may pause")
+    return start_time
+
+
+@pytest.mark.parametrize("piece_count", [2, 4])
 @pytest.mark.parametrize("checks_role", [False, True])
 def test_send_no_readonly_to_a_pipeline_that_pauses_across_a_failover(
-    cluster: Cluster, checks_role: bool
+    cluster: Cluster, checks_role: bool, piece_count: int
 ) -> None:
     """node-redis resends a whole pipeline after READONLY, and redis-py after a close."""
     primary, *_ = cluster.start_voters()
     with RawClient(primary.port) as client:
         client.execute("ROLE" if checks_role else "PING")
-        start_time = time.monotonic()
-        client.send_bytes(INCREMENT * 200)
+        piece_time = send_piece(client, math.inf, 0)
         time.sleep(0.5)
         primary.execute("FAILOVER")
-        client.send_bytes(INCREMENT * 200)
-        if time.monotonic() - start_time > 4:
-            pytest.skip("the machine paused this client for longer than a pipeline may pause")
-        replies = [client.read_reply() for _ in range(400)]
+        piece_time = send_piece(client, piece_time, 4.9)
+        for _ in range(piece_count - 2):
+            time.sleep(0.4)
+            piece_time = send_piece(client, piece_time, 0.85)
+        replies = [client.read_reply() for _ in range(200 * piece_count)]
         assert client.read_until_closed() == b""
     assert replies[:200] == list(range(1, 201))
     assert all(reply.message.startswith("NOREPLICAS") for reply in replies[200:])
+
+
+def test_refuse_one_pipeline_of_a_client_that_waits_for_its_replies(cluster: Cluster) -> None:
+    primary, *_ = cluster.start_voters()
+    with RawClient(primary.port) as client:
+        client.execute("ROLE")
+        piece_time = send_piece(client, math.inf, 0)
+        assert [client.read_reply() for _ in range(200)][-1] == 200
+        time.sleep(0.5)
+        primary.execute("FAILOVER")
+        send_piece(client, piece_time, 4.9)
+        assert all(client.read_reply().message.startswith("NOREPLICAS") for _ in range(200))
+        client.send_bytes(INCREMENT * 200)
+        assert b"NOREPLICAS" not in client.read_until_closed()
+
+
+@repeat_through_router
+def test_answer_a_pipeline_that_pauses_across_a_shutdown(primary: Node) -> None:
+    with RawClient(primary.port) as client, RawClient(primary.port) as operator:
+        piece_time = send_piece(client, math.inf, 0)
+        assert client.read_reply() == 1
+        time.sleep(0.5)
+        operator.send_bytes(b"SHUTDOWN\n")
+        assert operator.read_until_closed() == b""
+        time.sleep(0.5)
+        send_piece(client, piece_time, 3.4)
+        assert len(client.read_until_closed().splitlines()) == 399
+
+
+@repeat_through_router
+def test_read_a_slow_pipeline_within_the_budget_before_the_timeout_of_its_client(
+    cluster: Cluster,
+) -> None:
+    primary = cluster.start_primary(max_client_memory="64mb")
+    with RawClient(primary.port) as client:
+        client.socket.settimeout(5)
+        client.send_bytes(
+            INCREMENT + b"WAIT 1 100\n" * 100 + encode_request("EXISTS", bytes(MIB)) * 56
+        )
+        assert client.read_reply() == 1
 
 
 @repeat_through_router

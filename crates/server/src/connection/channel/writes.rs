@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Instant;
-use vecgraft_model::CommandError;
+use vecgraft_model::{CommandError, DataCommand};
 
 impl<B: Backend> Channel<B> {
     /// Makes the result of `request` the reply to the current request, without waiting for it.
@@ -40,7 +40,12 @@ impl<B: Backend> Channel<B> {
         let first_write = is_first.then(|| request.encoded.clone());
         let write = match self.admit_write().await?.or(preparation.err()) {
             Some(error) => B::PendingWrite::from_error(error),
-            None => self.submit_in_order(session, request).await?,
+            None => {
+                if request.transaction.iter().any(is_increment) {
+                    (self.machine).handle_event(Event::IncrementSubmitted, request.arrival_bound);
+                }
+                self.submit_in_order(session, request).await?
+            }
         };
         if let Some(error) = write.get_refusal() {
             self.machine
@@ -207,4 +212,12 @@ impl<B: Backend> Channel<B> {
         }
         Ok(())
     }
+}
+
+fn is_increment(command: &DataCommand) -> bool {
+    use vecgraft_model::WriteCommand::{HashIncrement, HashIncrementFloat};
+    matches!(
+        command,
+        DataCommand::Write(HashIncrement { .. } | HashIncrementFloat { .. })
+    )
 }

@@ -3,8 +3,8 @@
 //! A client that sends a whole pipeline before it reads blocks while the node does not read, times
 //! out, and resends writes that were applied. A client that reads while it sends must be slowed down
 //! instead, but the two look alike. So a waiting connection reads at a minimum rate; at any rate if it
-//! has begun to write and the client budget has capacity; beyond that while it is stalled; and up to
-//! that budget while its client takes no replies.
+//! has begun to write and the client budget has capacity; beyond that while it is stalled, or once if it
+//! is slow and a resend would add its increments again; and up to that budget while its client takes no replies.
 
 use super::messages::{Action, Budget, Buffers, CloseRequest, Status};
 use crate::requester::CloseReason;
@@ -19,7 +19,7 @@ const MIN_BYTES_PER_INTERVAL: usize = 512 << 10;
 const MAX_QUEUED_INPUT_BYTES: usize = 16 << 20;
 /// After a request has waited for this long, `ReadAheadMode::Pipeline` may take most of the budget, before
 /// the 5 s timeout of redis-py. A client that streams would keep the budget full, and be evicted.
-const REQUEST_STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+pub const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// What a connection may read in search of a close, without read-ahead capacity. It exceeds a new
 /// socket's buffer.
 const MAX_BACKLOG_BYTES: usize = 256 << 10;
@@ -44,8 +44,10 @@ pub enum ReadAheadMode {
     Queue,
     /// As much as the budget allows.
     Unlimited,
-    /// More than that after `REQUEST_STALL_TIMEOUT`. The client would resend writes after a timeout.
+    /// More than that after `STALL_TIMEOUT`. The client would resend writes after a timeout.
     Pipeline,
+    /// The same, although its requests advance.
+    OverduePipeline,
 }
 
 pub struct FlowControl {
@@ -143,13 +145,15 @@ impl FlowControl {
         let max_bytes = match mode {
             ReadAheadMode::Suspended | ReadAheadMode::MinimumRate => 0,
             ReadAheadMode::Queue => MAX_QUEUED_INPUT_BYTES,
-            ReadAheadMode::Unlimited | ReadAheadMode::Pipeline => usize::MAX,
+            ReadAheadMode::Unlimited | ReadAheadMode::Pipeline | ReadAheadMode::OverduePipeline => {
+                usize::MAX
+            }
         };
         let wait_duration = now - *self.wait_start.get_or_insert(now);
+        let is_overdue = mode == ReadAheadMode::OverduePipeline
+            || (mode == ReadAheadMode::Pipeline && wait_duration >= STALL_TIMEOUT);
         let is_due = (buffers.read_ahead_bytes < max_bytes && budget.has_read_ahead_capacity)
-            || (mode == ReadAheadMode::Pipeline
-                && budget.has_pipeline_capacity
-                && wait_duration >= REQUEST_STALL_TIMEOUT)
+            || (is_overdue && budget.has_pipeline_capacity)
             || (self.missing_bytes > 0 && mode != ReadAheadMode::Suspended && !budget.is_low)
             || (self.output_stall_start).is_some_and(|start| now >= start + OUTPUT_STALL_TIMEOUT);
         (!is_due || !self.can_read(status)).then_some(interval_end)

@@ -33,6 +33,8 @@ pub enum Event<'a> {
     /// `RESET`, where a password is required.
     Deauthenticated,
     WritePermitAcquired,
+    /// A write has an `HINCRBY` or `HINCRBYFLOAT` without a version.
+    IncrementSubmitted,
     /// The oldest pending write has its result.
     WriteFinished(Result<(), &'a CommandError>),
     /// A write was refused without being queued. Earlier ones may be pending.

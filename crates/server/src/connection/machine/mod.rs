@@ -145,6 +145,7 @@ impl ConnectionMachine {
                 (self.authentication_deadline).get_or_insert(now + AUTHENTICATION_TIMEOUT);
             }
             Event::WritePermitAcquired => self.pipeline.record_write_permit(),
+            Event::IncrementSubmitted => _ = self.pipeline.increment_time.get_or_insert(now),
             Event::WriteFinished(Ok(())) => {
                 self.last_acknowledgement_time = Some(now);
                 self.pipeline
@@ -256,7 +257,7 @@ impl ConnectionMachine {
             Wait::Close => panic!("Wait::Close must follow CloseStarted"),
         }
         if self.is_authenticated() {
-            let mode = self.pipeline.choose_read_ahead(wait);
+            let mode = self.pipeline.choose_read_ahead(wait, status.budget, now);
             match self.flow.plan_read_ahead(mode, status, now) {
                 None => return Ok(Action::ReadAhead),
                 Some(time) => deadline = Some(deadline.map_or(time, |deadline| time.min(deadline))),

@@ -4,13 +4,13 @@
 //! So a pipeline lasts until the connection has neither input nor pending writes, and no piece has
 //! arrived within `PIECE_TIMEOUT`. If it has applied a write, it is then only paused: a handover does not
 //! wait for it, but input within `PAUSE_TIMEOUT` counts as its rest. That may be a new pipeline, so it
-//! pauses again only after another applied write.
+//! pauses again only after another applied write, and until then lasts for `RESUMED_PIECE_TIMEOUT` without a piece.
 //!
 //! Invariant: a pipeline with an applied write gets no error that provokes a resend, and one that has
 //! got such an error submits no further write.
 
-use super::flow_control::{FlowControl, ReadAheadMode};
-use super::messages::{Action, CloseRequest, Status, Wait};
+use super::flow_control::{FlowControl, ReadAheadMode, STALL_TIMEOUT};
+use super::messages::{Action, Budget, CloseRequest, Status, Wait};
 use crate::requester::{CloseReason, WaitReason};
 use std::time::{Duration, Instant};
 use vecgraft_model::CommandError;
@@ -18,11 +18,14 @@ use vecgraft_model::CommandError;
 /// Several requests that arrive together are a piece of a pipeline if the last is incomplete, or if
 /// they have this size. redis-py sends the smallest pieces.
 const MIN_PIECE_BYTES: usize = 6000;
-/// The longest pause between two pieces that a handover or a shutdown waits for.
+/// The longest pause between two pieces that a handover waits for.
 pub const PIECE_TIMEOUT: Duration = Duration::from_millis(300);
 /// The longest pause between two pieces, such as a garbage collection in the client. After a longer stall
 /// of the network, redis-py has timed out.
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest further pause of a pipeline that has resumed. It covers three retransmissions of a segment.
+/// Refusals are withheld for this long, so a client that waits for them is not taken for one that pauses.
+const RESUMED_PIECE_TIMEOUT: Duration = Duration::from_millis(900);
 /// A client that was silent while it got no replies, and sends this soon after them, has waited for them.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(50);
 /// Any other client that gets no replies and sends nothing for this long has sent all.
@@ -57,8 +60,8 @@ enum PermitState {
     #[default]
     Released,
     Held,
-    /// A handover or a close waits. The connection reads the rest of the pipeline, and sends no replies,
-    /// which would make the client send more.
+    /// A handover or a close waits, or a resumed pipeline is refused. The connection reads the rest of the
+    /// pipeline, and sends no replies, which would make the client send more.
     Collecting {
         start_time: Instant,
         idle_timeout: Duration,
@@ -68,6 +71,15 @@ enum PermitState {
         is_cut: bool,
         has_withheld_replies: bool,
     },
+}
+
+impl PermitState {
+    fn start_collection(now: Instant) -> Self {
+        Self::Collecting {
+            start_time: now,
+            idle_timeout: INPUT_IDLE_TIMEOUT,
+        }
+    }
 }
 
 /// The client has either sent all, or pauses.
@@ -81,25 +93,33 @@ struct Pause {
 pub struct Pipeline {
     outcome: Outcome,
     permit: PermitState,
-    /// A further piece is expected until this time.
-    piece_deadline: Option<Instant>,
+    /// When the last piece arrived.
+    piece_time: Option<Instant>,
+    /// No write has been applied since the end of a pause.
+    is_resumed: bool,
+    /// A write of the input that is being executed was refused since.
+    has_late_refusal: bool,
     pause: Option<Pause>,
     /// The end of the current pause, or of the next.
     pause_deadline: Option<Instant>,
     drain_deadline: Option<Instant>,
     /// A request has waited for an index, a holder, a position or a reservation.
     pub has_waited_for_data: bool,
+    /// When it submitted its first write that a resend would add again.
+    pub increment_time: Option<Instant>,
+    /// It has filled the budget since, so its client streams, or cannot be saved from a timeout.
+    has_filled_budget: bool,
 }
 
 impl Pipeline {
     pub fn record_input(&mut self, byte_count: usize, now: Instant) {
         match self.pause.take() {
             Some(pause) if Some(now) <= pause.response_deadline => *self = Self::default(),
-            Some(_) => self.pause_deadline = None,
+            Some(_) => (self.pause_deadline, self.is_resumed) = (None, true),
             None => self.pause_deadline = self.pause_deadline.map(|_| now + PAUSE_TIMEOUT),
         }
         if self.is_collecting_input() && byte_count >= MIN_PIECE_BYTES {
-            self.piece_deadline = Some(now + PIECE_TIMEOUT);
+            self.piece_time = Some(now);
         }
     }
 
@@ -113,7 +133,10 @@ impl Pipeline {
         if (request_count > 1 && byte_count >= MIN_PIECE_BYTES)
             || (request_count > 0 && ends_inside_request)
         {
-            self.piece_deadline = Some(now + PIECE_TIMEOUT);
+            self.piece_time = Some(now);
+        }
+        if std::mem::take(&mut self.has_late_refusal) && self.permit == PermitState::Held {
+            self.permit = PermitState::start_collection(now);
         }
     }
 
@@ -131,11 +154,12 @@ impl Pipeline {
 
     /// The errors of later writes that were refused meanwhile have not been encoded yet.
     pub fn record_applied_write(&mut self, may_pause: bool, now: Instant) {
-        self.outcome = Outcome::Applied;
+        (self.outcome, self.is_resumed) = (Outcome::Applied, false);
         self.pause_deadline = may_pause.then(|| now + PAUSE_TIMEOUT);
     }
 
     pub fn record_refusal(&mut self, error: &CommandError, now: Instant) {
+        self.has_late_refusal |= error.provokes_resend() && self.is_resumed;
         if error.provokes_resend() && matches!(self.outcome, Outcome::Undecided) {
             let (error, deadline) = (error.clone(), now + REFUSAL_TIMEOUT);
             self.outcome = Outcome::Refused { error, deadline };
@@ -185,9 +209,12 @@ impl Pipeline {
         }
     }
 
-    pub fn choose_read_ahead(&self, wait: Wait) -> ReadAheadMode {
+    pub fn choose_read_ahead(&mut self, wait: Wait, budget: Budget, now: Instant) -> ReadAheadMode {
+        let is_overdue = (self.increment_time).is_some_and(|time| now >= time + STALL_TIMEOUT);
+        self.has_filled_budget |= is_overdue && !budget.has_pipeline_capacity;
         match wait {
             _ if self.has_last_input() => ReadAheadMode::Suspended,
+            _ if is_overdue && !self.has_filled_budget => ReadAheadMode::OverduePipeline,
             _ if self.holds_write_permit() => ReadAheadMode::Pipeline,
             _ if self.has_waited_for_data => ReadAheadMode::Unlimited,
             Wait::Yield | Wait::Request(WaitReason::Queue) => ReadAheadMode::Queue,
@@ -205,7 +232,7 @@ impl Pipeline {
             return Err(CloseReason::CloseRequested);
         }
         if status.buffers.is_discarding_request {
-            self.piece_deadline = Some(flow.last_input_time + PIECE_TIMEOUT);
+            self.piece_time = Some(flow.last_input_time);
         }
         if let Some(action) = self.advance_handover(status, flow, now) {
             return Ok(action);
@@ -241,7 +268,7 @@ impl Pipeline {
         {
             return Ok(None);
         }
-        if self.piece_deadline <= Some(now) {
+        if self.get_piece_deadline(status) <= Some(now) {
             self.pause_or_end(status, None, now);
         } else if self.has_drain_timed_out(status, now) {
             *self = Self::default();
@@ -250,14 +277,29 @@ impl Pipeline {
             || self.has_waited_for_data
             || !matches!(self.outcome, Outcome::Undecided);
         let pause_deadline = self.pause.and(self.pause_deadline);
-        Ok(pause_deadline.or(self.piece_deadline.filter(|_| has_state)))
+        Ok(pause_deadline.or(self.get_piece_deadline(status).filter(|_| has_state)))
     }
 
-    /// Call it when all input has been answered. A process that exits cannot answer the rest.
+    fn get_piece_timeout(&self, status: &Status) -> Duration {
+        match self.is_resumed && !status.is_handover_pending {
+            true => RESUMED_PIECE_TIMEOUT,
+            false => PIECE_TIMEOUT,
+        }
+    }
+
+    /// Returns until when a further piece is expected.
+    fn get_piece_deadline(&self, status: &Status) -> Option<Instant> {
+        Some(self.piece_time? + self.get_piece_timeout(status))
+    }
+
+    /// Call it when all input has been answered.
     fn pause_or_end(&mut self, status: &Status, response_deadline: Option<Instant>, now: Instant) {
-        let pause = (self.pause).or(self.piece_deadline.map(|_| Pause { response_deadline }));
-        *self = match pause.is_some() && Some(now) < self.pause_deadline && !status.is_shutting_down
-        {
+        let pause = (self.pause).or(self.piece_time.map(|_| Pause { response_deadline }));
+        if status.is_shutting_down && status.close_request == CloseRequest::Drain {
+            let drain_deadline = *self.drain_deadline.get_or_insert(now + DRAIN_TIMEOUT);
+            self.pause_deadline = self.pause_deadline.min(Some(drain_deadline));
+        }
+        *self = match pause.is_some() && Some(now) < self.pause_deadline {
             true => Self {
                 outcome: Outcome::Applied,
                 pause,
@@ -286,10 +328,7 @@ impl Pipeline {
         let has_pending_writes = buffers.pending_write_count > 0;
         if self.permit == PermitState::Held && (is_draining || status.is_handover_pending) {
             self.permit = match has_pending_writes || self.has_applied_write() {
-                true => PermitState::Collecting {
-                    start_time: now,
-                    idle_timeout: INPUT_IDLE_TIMEOUT,
-                },
+                true => PermitState::start_collection(now),
                 false => PermitState::Released,
             };
         }
@@ -328,6 +367,10 @@ impl Pipeline {
         flow: &FlowControl,
         now: Instant,
     ) -> Option<Action> {
+        let (piece_timeout, piece_deadline) = (
+            self.get_piece_timeout(status),
+            self.get_piece_deadline(status),
+        );
         let PermitState::Collecting {
             start_time,
             idle_timeout,
@@ -337,8 +380,8 @@ impl Pipeline {
         };
         let progress_time = flow.last_input_time.max(*start_time);
         let mut timeout = LAST_INPUT_TIMEOUT;
-        if self.piece_deadline > Some(progress_time) {
-            (*idle_timeout, timeout) = (PIECE_TIMEOUT, LAST_PIECE_TIMEOUT);
+        if piece_deadline > Some(progress_time) {
+            (*idle_timeout, timeout) = (piece_timeout, LAST_PIECE_TIMEOUT);
         }
         let deadline = progress_time + *idle_timeout;
         let is_complete = flow.has_read_all_input || (status.is_socket_empty && now >= deadline);

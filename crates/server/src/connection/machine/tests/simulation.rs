@@ -344,8 +344,26 @@ fn close_a_draining_connection_whose_client_never_pauses() {
 #[test]
 fn answer_a_pipeline_that_pauses_across_a_change_of_the_primary() {
     for drains in [false, true] {
-        for change in [Change::Handover { drains }, Change::Demotion { drains }] {
-            for piece_times in [&[0, 500][..], &[0, 4900], &[0, 700, 900, 1100]] {
+        for change in [
+            Change::Handover { drains },
+            Change::Demotion { drains },
+            Change::Shutdown,
+        ] {
+            let long_pause = [
+                0,
+                if change == Change::Shutdown {
+                    2900
+                } else {
+                    4900
+                },
+            ];
+            for piece_times in [
+                &[0, 500][..],
+                &long_pause,
+                &[0, 700, 900, 1100],
+                &[0, 700, 1400, 2100],
+                &[0, 400, 1290, 2180, 2900],
+            ] {
                 for change_ms in [1, 100, 400] {
                     let pieces = piece_times
                         .iter()

@@ -270,6 +270,35 @@ fn read_a_writing_pipeline_beyond_the_read_ahead_capacity_only_while_it_is_stall
 }
 
 #[test]
+fn read_an_advancing_pipeline_with_an_increment_beyond_the_read_ahead_capacity_once() {
+    let mut driver = Driver::new(&[Event::WritePermitAcquired, Event::IncrementSubmitted]);
+    driver.status.budget.is_low = true;
+    for (has_capacity, expected_mib) in [(true, 0), (true, 64), (false, 0), (true, 0)] {
+        driver.status.budget.has_pipeline_capacity = has_capacity;
+        driver.status.buffers.read_ahead_bytes = 0;
+        driver.machine.finish_request();
+        let byte_count = driver.count_read_ahead_bytes(Wait::Request(WaitReason::Other), 1000);
+        assert_eq!(byte_count, expected_mib << 20);
+    }
+}
+
+#[test]
+fn wait_for_a_paused_pipeline_at_a_shutdown() {
+    for (byte_count, expected_ms) in [(1000, 0), (CHUNK_BYTES, 3000)] {
+        let parsed = Event::InputParsed {
+            byte_count,
+            request_count: 20,
+            ends_inside_request: false,
+        };
+        let mut driver = Driver::new(&[parsed, Event::WriteFinished(Ok(()))]);
+        driver.now += Duration::from_secs(1);
+        driver.status.close_request = CloseRequest::Drain;
+        driver.status.is_shutting_down = true;
+        assert_eq!(driver.measure_wait(Wait::Input), (expected_ms, false));
+    }
+}
+
+#[test]
 fn let_a_pipeline_pause_long_after_its_last_write() {
     let mut driver = Driver::new(&[]);
     driver.machine.set_resends_pipelines(true);
