@@ -20,6 +20,8 @@ pub struct RequestOutcome {
     pub scheduled_us: u64,
     /// From the scheduled time. `None` after an error, or if the request was skipped.
     pub latency_us: Option<u32>,
+    /// The same until any reply, or the loss of the connection. Zero if the request was skipped.
+    pub reply_us: u32,
 }
 
 /// The outcomes of all searchers that have ended.
@@ -62,10 +64,11 @@ struct TimedSearcher {
 }
 
 impl TimedSearcher {
-    fn record_outcome(&mut self, scheduled_us: u64, latency_us: Option<u32>) {
+    fn record_outcome(&mut self, scheduled_us: u64, reply_us: u32, is_answered: bool) {
         self.outcomes.push(RequestOutcome {
             scheduled_us,
-            latency_us,
+            latency_us: is_answered.then_some(reply_us),
+            reply_us,
         });
         if self.outcomes.len() == BLOCK_OUTCOME_COUNT {
             self.flush_outcomes();
@@ -102,11 +105,12 @@ impl Client for TimedSearcher {
         (request, scheduled_us): Self::Request,
         reply: &Reply,
     ) -> Result<Option<EventKind>> {
-        if let Reply::Error(_) = reply {
-            self.record_outcome(scheduled_us, None);
+        let is_answered = !matches!(reply, Reply::Error(_));
+        let reply_us = (get_time_us() - scheduled_us) as u32;
+        self.record_outcome(scheduled_us, reply_us, is_answered);
+        if !is_answered {
             return Ok(None);
         }
-        self.record_outcome(scheduled_us, Some((get_time_us() - scheduled_us) as u32));
         self.searcher.handle_reply(request, reply)
     }
 
@@ -115,6 +119,6 @@ impl Client for TimedSearcher {
     }
 
     fn handle_skipped_request(&mut self, scheduled_us: u64) {
-        self.record_outcome(scheduled_us, None);
+        self.record_outcome(scheduled_us, 0, false);
     }
 }

@@ -214,9 +214,13 @@ impl Run<'_> {
 }
 
 fn get_write_outcome(event: &Event) -> Option<RequestOutcome> {
-    matches!(event.kind, EventKind::Write { .. }).then(|| RequestOutcome {
-        scheduled_us: event.scheduled_us,
-        latency_us: (event.get_position()).map(|_| (event.received_us - event.scheduled_us) as u32),
+    matches!(event.kind, EventKind::Write { .. }).then(|| {
+        let reply_us = (event.received_us - event.scheduled_us) as u32;
+        RequestOutcome {
+            scheduled_us: event.scheduled_us,
+            latency_us: event.get_position().map(|_| reply_us),
+            reply_us,
+        }
     })
 }
 

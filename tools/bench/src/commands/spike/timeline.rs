@@ -30,6 +30,8 @@ pub struct Period {
     pub p99_ms: Option<f64>,
     /// Of the requests that were answered.
     pub max_ms: Option<f64>,
+    /// Of all requests, until their answer or their error.
+    pub max_reply_ms: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -75,6 +77,7 @@ impl Outcomes {
             p50_ms: get_quantile_ms(0.5),
             p99_ms: get_quantile_ms(0.99),
             max_ms: latencies_us.last().map(to_ms),
+            max_reply_ms: outcomes.iter().map(|o| &o.reply_us).max().map(to_ms),
         }
     }
 
@@ -130,6 +133,7 @@ mod tests {
                 1500..1700 => Some(2_000_000),
                 _ => Some(10_000),
             },
+            reply_us: 0,
         };
         let outcomes = Outcomes::new(
             (0..3000).map(create_outcome).collect(),
