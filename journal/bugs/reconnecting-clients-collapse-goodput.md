@@ -8,7 +8,7 @@
 whenever the node stopped refusing, every 2 s. Refusals also took four fifths of the loop: a poll of 1,024 events took 40 ms, and searches get at most 10 ms between two.
 
 **Fix.** A loop that is 50 ms behind opens the newest connections first, 64 for each poll, and closes those that were reset meanwhile. A poll takes 256 events.
-A severe overload is checked after 2, 4 and then every 8 s.
+A severe overload in which clients leave is checked after 2, 4 and then every 8 s.
 
 | Tried | Result on a busy core |
 |---|---|
@@ -20,6 +20,6 @@ A severe overload is checked after 2, 4 and then every 8 s.
 
 **What remains.** These clients offer seven times the capacity or more. A refusal takes 30 to 45 µs, half of it in the kernel, and 11,000 each second are needed to reply within their timeout. So a third to a half of the core is lost.
 
-**Cost.** Closed-loop clients that follow a long overload can be refused for 8 s instead of 2. The request of a connection that is reset during such a wait is not executed.
+**Cost.** Closed-loop clients that follow such an overload can be refused for 8 s instead of 2. The request of a connection that is reset during such a wait is not executed.
 
-**Tests.** `open_connections_in_order_unless_they_wait_and_then_the_newest_first` and `stop_refusing_less_often_while_an_overload_is_severe`.
+**Tests.** `open_connections_in_order_unless_they_wait_and_then_the_newest_first` and `stop_refusing_less_often_only_while_an_overload_is_severe_and_clients_leave`.

@@ -12,6 +12,7 @@ from harness.background import repeat_in_background
 from harness.products import build_search, load_products
 from harness.raw_client import RawClient, encode_request
 from harness.router import get_statistic
+from harness.search import execute_commands
 
 PRODUCT_COUNT = 900
 PIPELINE_LENGTH = 300
@@ -84,6 +85,24 @@ def test_fail_no_search_when_the_receiver_fails(
         wait_for_increase(primary, "forwarded_search_count")
         getattr(replica, fault)()
         wait_for_increase(primary, "search_count", 8 * PIPELINE_LENGTH)
+
+
+def test_spend_the_timeout_of_a_forwarded_search_once(cluster: Cluster, primary: Node) -> None:
+    primary.execute("FT.CREATE", "texts", "PREFIX", 1, "t:", "SCHEMA", "text", "TEXT")
+    execute_commands(primary, (("HSET", f"t:{n}", "text", "a c b c " * 6000) for n in range(100)))
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    endless_search = ("FT.SEARCH", "texts", "|".join(['"a b"'] * 2000), "TIMEOUT", 300)
+    replies = []
+
+    def has_expired_on_the_replica() -> bool:
+        replies.append(client.execute(*endless_search))
+        return get_statistic(replica, "expired_search_count") >= 3
+
+    with saturate_node(primary), RawClient(primary.port) as client:
+        wait_until(has_expired_on_the_replica, "forwarded searches that expire")
+    assert all(reply.message.startswith("TIMEOUT") for reply in replies)
+    expired_counts = [get_statistic(node, "expired_search_count") for node in (primary, replica)]
+    assert sum(expired_counts) <= len(replies)
 
 
 def test_show_no_position_that_a_cut_off_node_has_not_reached(cluster: Cluster) -> None:

@@ -13,6 +13,7 @@ from harness.background import repeat_in_background
 from harness.http_client import fetch_path
 from harness.long_read import wait_for_read_progress
 from harness.raw_client import ErrorReply, RawClient, encode_request
+from harness.router import start_router
 from harness.search import execute_commands
 
 # A phrase is checked on the pool, against the text of each document that has its words.
@@ -109,6 +110,27 @@ def test_refuse_searches_only_while_clients_outpace_the_node(node: Node) -> None
             assert all(reply == SLOW_REPLY or is_timeout(reply) for reply in replies)
         assert all(client.execute(*SLOW_SEARCH) == SLOW_REPLY for client in clients)
     assert int(node.get_info("stats")["refused_search_count"]) > 0
+
+
+@pytest.mark.parametrize("is_routed", [False, True])
+def test_end_a_running_search_when_an_overload_begins(
+    cluster: Cluster, node: Node, is_routed: bool
+) -> None:
+    target = start_router(cluster, node, threads=1) if is_routed else node
+
+    def send_searches() -> None:
+        for client in clients:
+            client.send_bytes(encode_request(*SLOW_SEARCH) * 10)
+        time.sleep(0.02)
+
+    with open_clients(target, 34) as (limited_client, unlimited_client, *clients):
+        limited_client.send_bytes(encode_request(*ENDLESS_SEARCH))
+        unlimited_client.send_bytes(encode_request(*ENDLESS_SEARCH, "TIMEOUT", 0))
+        wait_for_read_progress(node)
+        assert select.select([limited_client.socket], [], [], 0)[0] == []
+        with repeat_in_background(send_searches):
+            assert is_timeout(limited_client.read_reply())
+        assert select.select([unlimited_client.socket], [], [], 0)[0] == []
 
 
 def test_answer_a_lone_pipeline_that_keeps_growing(node: Node) -> None:

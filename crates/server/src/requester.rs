@@ -60,6 +60,8 @@ pub struct ReadRequest {
     pub encoded: EncodedCommands,
     pub min_position: Option<Position>,
     pub shape: ReplyShape,
+    /// The time for which a peer has had the read without answering it. It counts toward the deadline.
+    pub forwarding_wait: Duration,
 }
 
 /// One write, or one `MULTI` with a write.
@@ -90,6 +92,11 @@ pub trait Requester: Send {
     /// Returns `None` if another process has sent the request for its client.
     fn find_client(&self) -> Option<&Client> {
         None
+    }
+
+    /// Returns whether that process is overloaded.
+    fn is_sender_overloaded(&self) -> bool {
+        false
     }
 
     /// Returns when the current request was read from the socket or, if that is later, when the client

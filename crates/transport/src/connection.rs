@@ -10,6 +10,7 @@ use crate::{
 use bytes::{Buf, BytesMut};
 use socket2::SockRef;
 use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -32,6 +33,8 @@ pub(crate) type Socket = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 pub type PeerConnection = Framed<Socket>;
 pub type PeerReader = Framed<ReadHalf<Socket>>;
 pub type PeerWriter = Framed<WriteHalf<Socket>>;
+pub type BorrowedReader<'a> = Framed<ReadHalf<&'a mut Socket>>;
+pub type BorrowedWriter<'a> = Framed<WriteHalf<&'a mut Socket>>;
 
 /// Sends and receives messages. Bulk bytes can be interleaved through `AsyncRead` and `AsyncWrite`.
 pub struct Framed<Stream> {
@@ -94,15 +97,32 @@ impl PeerConnection {
         (reader, writer)
     }
 
+    /// Like [`Self::split`], with access to the socket while the halves are in use. Drop the connection after them.
+    #[allow(unsafe_code)]
+    pub fn split_with_control(
+        &mut self,
+    ) -> (BorrowedReader<'_>, BorrowedWriter<'_>, SocketControl<'_>) {
+        // SAFETY: The result borrows `self`, which owns the descriptor. The halves can shut it down, but not close it.
+        let descriptor = unsafe { BorrowedFd::borrow_raw(self.get_socket().as_raw_fd()) };
+        let (read_half, write_half) = tokio::io::split(&mut self.stream);
+        let (mut reader, writer) = (Framed::new(read_half), Framed::new(write_half));
+        reader.input = std::mem::take(&mut self.input);
+        (reader, writer, SocketControl(descriptor))
+    }
+
     pub fn get_control(&self) -> SocketControl<'_> {
-        SocketControl(self.get_socket())
+        SocketControl(self.get_stream().as_fd())
     }
 
     /// Returns the TCP socket, for setting options.
     pub fn get_socket(&self) -> SockRef<'_> {
+        SockRef::from(self.get_stream())
+    }
+
+    fn get_stream(&self) -> &TcpStream {
         match &self.stream {
-            Either::Left(socket) => SockRef::from(socket),
-            Either::Right(tls_stream) => SockRef::from(tls_stream.get_ref().0),
+            Either::Left(socket) => socket,
+            Either::Right(tls_stream) => tls_stream.get_ref().0,
         }
     }
 }

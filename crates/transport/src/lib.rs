@@ -18,7 +18,9 @@ mod versions;
 
 pub use attachment::HasAttachments;
 pub use cluster_name::{check_cluster_name, parse_cluster_name};
-pub use connection::{Framed, PeerConnection, PeerReader, PeerWriter};
+pub use connection::{
+    BorrowedReader, BorrowedWriter, Framed, PeerConnection, PeerReader, PeerWriter,
+};
 pub use error::{TransportError, describe_cluster_name};
 pub use handshake::{IncomingPeer, PEER_MARKER, Service, Transport, split_address};
 pub use message::{DecodeMessage, EncodeMessage, Packed};

@@ -3,7 +3,8 @@
 
 use socket2::SockRef;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::time::Duration;
 
 /// The value of `tcpi_state` while neither side has closed or reset the connection.
@@ -65,11 +66,19 @@ impl TcpStatistics {
     }
 }
 
-pub struct SocketControl<'a>(pub(crate) SockRef<'a>);
+pub struct SocketControl<'a>(pub(crate) BorrowedFd<'a>);
 
 impl SocketControl<'_> {
     pub fn read_statistics(&self) -> io::Result<TcpStatistics> {
-        TcpStatistics::read_from_socket(&*self.0)
+        TcpStatistics::read_from_socket(&self.0)
+    }
+
+    /// Returns whether bytes wait in the receive buffer. The socket must be non-blocking.
+    pub fn has_unread_input(&self) -> bool {
+        matches!(
+            SockRef::from(&self.0).peek(&mut [MaybeUninit::uninit()]),
+            Ok(1..)
+        )
     }
 
     /// Bounds the bytes that the other side may have in flight, but not those that wait in the
@@ -102,10 +111,24 @@ mod tests {
     use std::net::{TcpListener, TcpStream};
 
     #[test]
+    fn report_unread_input_without_consuming_it() {
+        use std::io::{Read, Write};
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let dialer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (mut peer, control) = (listener.accept().unwrap().0, SocketControl(dialer.as_fd()));
+        peer.write_all(b"x").unwrap();
+        dialer.peek(&mut [0]).unwrap();
+        dialer.set_nonblocking(true).unwrap();
+        assert!(control.has_unread_input());
+        (&dialer).read_exact(&mut [0]).unwrap();
+        assert!(!control.has_unread_input());
+    }
+
+    #[test]
     fn report_the_segment_size_and_round_trips_of_loopback() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let dialer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let control = SocketControl(SockRef::from(&dialer));
+        let control = SocketControl(dialer.as_fd());
         control.limit_receive_window(u32::MAX).unwrap();
         let statistics = control.read_statistics().unwrap();
         assert!((1000..1 << 16).contains(&statistics.segment_bytes));

@@ -18,8 +18,10 @@ use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
-use vecgraft_model::Position;
-use vecgraft_transport::{Packed, PeerReader, PeerWriter, ReadProgress, Transport, TransportError};
+use vecgraft_model::{ClusterVersion, Position};
+use vecgraft_transport::{
+    BorrowedReader, BorrowedWriter, Packed, ReadProgress, SocketControl, Transport, TransportError,
+};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 
@@ -40,6 +42,8 @@ struct LinkState {
     estimator: CostEstimator,
     /// `None` while the link is not connected.
     silence: Option<SilenceDetector>,
+    /// Of the connection.
+    version: ClusterVersion,
     last_batch_id: BatchId,
     outbox: Vec<ReadMessage>,
     pending_batches: HashMap<BatchId, (SentBatch, Waker)>,
@@ -73,6 +77,7 @@ impl ReadLink {
             state: Mutex::new(LinkState {
                 estimator: CostEstimator::new(target.clone(), Instant::now()),
                 silence: None,
+                version: ClusterVersion::OLDEST,
                 last_batch_id: 0,
                 outbox: Vec::new(),
                 pending_batches: HashMap::new(),
@@ -136,7 +141,11 @@ impl ReadLink {
             let (read_count, min_position) = (batch.reads.len(), batch.get_min_position());
             let sent = (state.estimator).start_batch(read_count, min_position, Instant::now());
             (state.pending_batches).insert(batch_id, (sent, Waker::noop().clone()));
-            state.outbox.push(ReadMessage::Execute(batch_id, batch));
+            let message = match batch.is_sender_overloaded && state.version >= ClusterVersion::V5 {
+                true => ReadMessage::ExecuteInOverload(batch_id, batch),
+                false => ReadMessage::Execute(batch_id, batch),
+            };
+            state.outbox.push(message);
             self.shared.message_added.notify_one();
             self.shared.became_active.notify_one();
         }
@@ -189,15 +198,15 @@ impl SharedState {
         loop {
             let Err(error) = async {
                 let kind = LinkKind::Reads(target.identity);
-                let connection = open_link(&transport, address, kind).await?;
-                self.record_connection(connection.get_round_trip());
-                let (reader, writer) = connection.split();
+                let mut connection = open_link(&transport, address, kind).await?;
+                self.record_connection(connection.get_round_trip(), connection.get_version());
+                let (reader, writer, control) = connection.split_with_control();
                 let progress = reader.watch_progress();
                 let result = tokio::select! {
                     biased;
                     result = self.send_messages(writer) => result,
                     result = self.receive_replies(reader) => result,
-                    result = self.detect_silence(progress) => result,
+                    result = self.detect_silence(progress, control) => result,
                 };
                 result.map_err(crate::LinkError::from)
             }
@@ -208,8 +217,9 @@ impl SharedState {
         }
     }
 
-    fn record_connection(&self, round_trip: Duration) {
+    fn record_connection(&self, round_trip: Duration, version: ClusterVersion) {
         let mut state = self.state.lock();
+        state.version = version;
         state.silence = Some(SilenceDetector::new(round_trip));
         state
             .estimator
@@ -226,7 +236,10 @@ impl SharedState {
         }
     }
 
-    async fn send_messages(&self, mut writer: PeerWriter) -> Result<Infallible, TransportError> {
+    async fn send_messages(
+        &self,
+        mut writer: BorrowedWriter<'_>,
+    ) -> Result<Infallible, TransportError> {
         let mut messages = Vec::new();
         loop {
             self.message_added.notified().await;
@@ -239,7 +252,10 @@ impl SharedState {
         }
     }
 
-    async fn receive_replies(&self, mut reader: PeerReader) -> Result<Infallible, TransportError> {
+    async fn receive_replies(
+        &self,
+        mut reader: BorrowedReader<'_>,
+    ) -> Result<Infallible, TransportError> {
         let mut unyielded_bytes = 0;
         loop {
             let Packed::<Vec<(BatchId, BatchReply)>>(replies) = reader.receive().await?;
@@ -283,7 +299,11 @@ impl SharedState {
         }
     }
 
-    async fn detect_silence(&self, progress: ReadProgress) -> Result<Infallible, TransportError> {
+    async fn detect_silence(
+        &self,
+        progress: ReadProgress,
+        control: SocketControl<'_>,
+    ) -> Result<Infallible, TransportError> {
         let expects_frame = || {
             let state = self.state.lock();
             !state.pending_batches.is_empty() || state.is_silent()
@@ -296,7 +316,9 @@ impl SharedState {
             sleep(HEARTBEAT_INTERVAL).await;
             let state = &mut *self.state.lock();
             let silence = state.silence.as_mut().expect("the link is connected");
-            match progress.get_read_count() > read_count {
+            let was_silent = silence.is_silent();
+            // A loop with many ready sockets can take several ticks to get to this one.
+            match progress.get_read_count() > read_count || control.has_unread_input() {
                 true => silence.record_input(),
                 false => silence.record_idle_tick(),
             }
@@ -304,7 +326,7 @@ impl SharedState {
                 let timeout_ms = CLOSE_TIMEOUT.as_millis();
                 return Err(TransportError::Idle { timeout_ms });
             }
-            if silence.is_silent() {
+            if silence.is_silent() && !was_silent {
                 (state.pending_batches.values()).for_each(|(_, waker)| waker.wake_by_ref());
             }
         }

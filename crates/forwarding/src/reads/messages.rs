@@ -37,6 +37,9 @@ pub struct ReadBatch {
     pub position_timeout: Duration,
     /// What the sender has memory for.
     pub max_reply_bytes: usize,
+    /// A node sees one batch of each connection, and so cannot detect that overload. The kind of message carries it.
+    #[serde(skip)]
+    pub is_sender_overloaded: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +47,8 @@ pub(super) enum ReadMessage {
     Execute(BatchId, ReadBatch),
     /// The node answers with a frame, which ends the link's silence.
     Cancel(BatchId),
+    /// `Execute` with `is_sender_overloaded`. It needs version 5.
+    ExecuteInOverload(BatchId, ReadBatch),
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -19,8 +19,10 @@ use tokio::time::timeout;
 use vecgraft_model::{CommandError, Position};
 use vecgraft_transport::Transport;
 
-/// The wait after all nodes have been tried.
-const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// The wait after all nodes have been tried is a quarter of the batch's age, within these bounds. All connections
+/// can wait at once, and would otherwise use up their event loops.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A batch of this size can itself make a link silent.
 const LARGE_BATCH_BYTES: usize = 1 << 20;
 /// Bounds the number of links that one large batch can stall.
@@ -200,7 +202,8 @@ impl LinkPool {
             let event = match lacks_node {
                 false => event.await,
                 true => {
-                    let event = Box::pin(timeout(RETRY_DELAY.min(remaining_time), event)).await;
+                    let delay = (batch.routing_wait / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+                    let event = Box::pin(timeout(delay.min(remaining_time), event)).await;
                     tried_nodes =
                         Vec::from_iter(attempts.iter().map(|attempt| attempt.link.identity));
                     event.unwrap_or(AttemptEvent::AllSilent)

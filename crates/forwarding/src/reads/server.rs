@@ -100,18 +100,22 @@ pub async fn serve_reads(
     let receive_messages = async {
         loop {
             for message in reader.receive::<Packed<Vec<ReadMessage>>>().await?.0 {
-                match message {
-                    ReadMessage::Execute(batch_id, batch) => {
-                        let outbox = outbox.clone();
-                        let task = host.spawn_batch(batch, ReplySender { outbox, batch_id });
-                        tasks.lock().insert(batch_id, AbortOnDropHandle::new(task));
-                        became_active.notify_one();
+                let (batch_id, batch) = match message {
+                    ReadMessage::Execute(batch_id, batch) => (batch_id, batch),
+                    ReadMessage::ExecuteInOverload(batch_id, mut batch) => {
+                        batch.is_sender_overloaded = true;
+                        (batch_id, batch)
                     }
                     ReadMessage::Cancel(batch_id) => {
                         tasks.lock().remove(&batch_id);
                         outbox.frame_due.notify_one();
+                        continue;
                     }
-                }
+                };
+                let outbox = outbox.clone();
+                let task = host.spawn_batch(batch, ReplySender { outbox, batch_id });
+                tasks.lock().insert(batch_id, AbortOnDropHandle::new(task));
+                became_active.notify_one();
             }
             reader.shrink_buffers();
         }

@@ -26,6 +26,7 @@ fn keep_the_messages_of_version_4() {
         routing_wait: Duration::from_nanos(6),
         position_timeout: Duration::from_nanos(7),
         max_reply_bytes: 8,
+        is_sender_overloaded: true,
     };
     let messages = vec![ReadMessage::Execute(1, batch), ReadMessage::Cancel(9)];
     encodings.add_message("ReadMessage", Packed(messages));

@@ -7,6 +7,7 @@ use tokio::time::sleep;
 
 /// `ReadLoad::smoothed_utilization` follows about this many samples.
 const SMOOTHED_SAMPLE_COUNT: f32 = 20.0;
+const REPLY_LIMIT_SAMPLE_COUNT: f32 = 50.0;
 /// Clients that retry a refused search at once would raise the utilization without a bound.
 const MAX_UTILIZATION: f32 = 10.0;
 
@@ -25,14 +26,16 @@ pub async fn sample_load(admission: &Admission, read_work: impl Fn() -> ClientWo
             Instant::now(),
             read_work(),
             admission.count_refused_searches(),
+            admission.count_overdue_searches(),
         )
     };
     let (mut detector, mut load) = (OverloadDetector::default(), ReadLoad::default());
-    let mut totals = read_totals();
+    let (mut totals, mut reply_limit) = (read_totals(), ReplyLimit::default());
     loop {
         sleep(SAMPLE_INTERVAL).await;
-        let (old_time, old_work, old_refused_count) = std::mem::replace(&mut totals, read_totals());
-        let (time, work, refused_count) = totals;
+        let (old_time, old_work, old_refused_count, old_overdue_count) =
+            std::mem::replace(&mut totals, read_totals());
+        let (time, work, refused_count, overdue_count) = totals;
         let answered_count = work.answered_search_count - old_work.answered_search_count;
         let refused_count = refused_count - old_refused_count;
         load.utilization = compute_utilization(
@@ -46,7 +49,26 @@ pub async fn sample_load(admission: &Admission, read_work: impl Fn() -> ClientWo
             refused_count,
             ..admission.take_backlog_sample()
         };
-        admission.publish_load(load, detector.add_sample(sample));
+        let is_overloaded = detector.add_sample(sample);
+        admission.publish_load(load, is_overloaded);
+        let is_useful = reply_limit.add_sample(answered_count, overdue_count - old_overdue_count);
+        admission.set_reply_limit(is_overloaded && is_useful);
+    }
+}
+
+/// Suspends the limit on the time to a reply while most searches need longer. It would leave none an answer.
+#[derive(Default)]
+struct ReplyLimit {
+    /// The answers minus the overdue searches, which decay over `REPLY_LIMIT_SAMPLE_COUNT` samples.
+    balance: f32,
+}
+
+impl ReplyLimit {
+    /// Returns whether the limit may apply.
+    fn add_sample(&mut self, answered_count: u64, overdue_count: u64) -> bool {
+        self.balance -= self.balance / REPLY_LIMIT_SAMPLE_COUNT;
+        self.balance += answered_count as f32 - overdue_count as f32;
+        self.balance >= 0.0
     }
 }
 
@@ -58,6 +80,15 @@ fn compute_utilization(busy_share: f32, refusal_ratio: f32) -> f32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn suspend_the_reply_limit_for_slow_searches_but_not_for_a_stall() {
+        let mut limit = ReplyLimit::default();
+        assert!((0..100).all(|_| limit.add_sample(500, 0)));
+        assert!((0..30).all(|_| limit.add_sample(0, 200)));
+        assert!(!(0..300).all(|_| limit.add_sample(0, 200)));
+        assert!((0..300).any(|_| limit.add_sample(10, 0)));
+    }
 
     #[test]
     fn count_refused_searches_as_offered_work() {

@@ -37,6 +37,9 @@ const MEAN_SEARCH_COUNT: u32 = 256;
 const MEDIUM_TIME_RATIO: u32 = 8;
 /// Bounds a sample of `MEAN_RUN_TIME`, and so the time for which a search can be cheap.
 const MAX_SAMPLE: Duration = Duration::from_millis(4);
+/// A router's loop polls its sockets after it has sent this many reads. Further ones wait in its queue, where they can be
+/// refused, and not in socket buffers. It is one for each socket of a poll: a refusal saves only part of a read's cost.
+const MAX_ROUTED_READS_PER_POLL: usize = 256;
 /// While this many searches wait for the loop, their requests to a holder share messages.
 const MIN_BACKLOG_COUNT: u32 = 8;
 
@@ -49,6 +52,8 @@ thread_local! {
     static POLL_SEARCH_TIME: Cell<Duration> = const { Cell::new(SLICE) };
     /// The loop has forwarded a search since it last set `POLL_SEARCH_TIME`.
     static HAS_FORWARDED: Cell<bool> = const { Cell::new(false) };
+    /// The reads that the loop has routed since it last yielded for that reason.
+    static ROUTED_READ_COUNT: Cell<usize> = const { Cell::new(0) };
     /// The task that took the last turn from the queue, and when.
     static LAST_GRANT: Cell<Option<(task::Id, Instant)>> = const { Cell::new(None) };
 }
@@ -84,6 +89,17 @@ impl Ticket<'_> {
     /// Returns whether other searches wait for the event loop on which this one runs.
     pub fn is_loop_contended(&self) -> bool {
         self.event_loop.count_searches() > 1
+    }
+
+    /// Must be called in a task of the ticket's event loop, before it sends `read_count` reads to a node.
+    pub async fn wait_for_routing_turn(&self, read_count: usize) -> Result<(), CommandError> {
+        let _turn = (self.wait_in_queue(&self.event_loop.turn_queue, 1, self.deadline)).await?;
+        if ROUTED_READ_COUNT.get() >= MAX_ROUTED_READS_PER_POLL {
+            task::yield_now().await;
+            ROUTED_READ_COUNT.set(0);
+        }
+        ROUTED_READ_COUNT.set(ROUTED_READ_COUNT.get() + read_count);
+        Ok(())
     }
 
     /// Must be called in a task of the ticket's event loop. `may_suspend` says whether the search may wait
@@ -396,6 +412,18 @@ mod tests {
             tokio::task::yield_now().await;
         }
         assert!(start_time.elapsed() >= SLICE_COUNT * WRITE_PAUSE);
+    }
+
+    #[tokio::test]
+    async fn queue_routed_searches_beyond_those_of_one_poll() {
+        let admission = Admission::new(1);
+        let tickets = Vec::from_iter((0..20).map(|_| admission.admit_read(0)));
+        let mut turns = Vec::from_iter(
+            (tickets.iter()).map(|ticket| Box::pin(ticket.wait_for_routing_turn(16))),
+        );
+        turns.retain_mut(|turn| futures_util::FutureExt::now_or_never(turn).is_none());
+        assert_eq!(admission.event_loops[0].count_searches(), 4);
+        assert!(futures_util::future::try_join_all(turns).await.is_ok());
     }
 
     #[tokio::test]

@@ -12,6 +12,7 @@ mod backlog;
 mod cost_class;
 mod deadline;
 mod handover;
+mod limited_read;
 mod load;
 mod loop_turn;
 mod memory_queue;

@@ -22,7 +22,7 @@ const MIN_OVERLOAD_SEARCH_COUNT: u64 = 512;
 const MAX_HARMLESS_WAIT: Duration = Duration::from_millis(150);
 /// Refusals keep the backlog constant, so they stop after this many samples, to see if it grows again.
 const OVERLOAD_SAMPLE_COUNT: u32 = 20;
-/// That number doubles this often while the overload lasts and is severe, because clients can time out meanwhile.
+/// That number doubles this often while the overload is severe, and clients time out whenever refusals stop.
 const MAX_DOUBLING_COUNT: u32 = 2;
 /// An overload is severe while each refusal has fewer answers than this.
 const SEVERE_ANSWER_COUNT: u64 = 4;
@@ -62,8 +62,9 @@ pub struct OverloadDetector {
     is_overloaded: bool,
     /// The backlog has neither fallen nor stayed constant since an overload.
     follows_overload: bool,
-    /// How often an overload has resumed since `follows_overload` was false.
+    /// The consecutive periods of refusals, each with the pause before it, in which clients have left.
     renewal_count: u32,
+    have_clients_left: bool,
 }
 
 impl OverloadDetector {
@@ -71,16 +72,19 @@ impl OverloadDetector {
     pub fn add_sample(&mut self, sample: BacklogSample) -> bool {
         self.abandoned_count += sample.abandoned_count;
         self.samples_since_step += 1;
+        self.have_clients_left |= sample.leaving_client_count >= MIN_LEAVING_CLIENT_COUNT;
         let level = sample.search_count + self.abandoned_count;
         let step_size = MIN_STEP_SEARCH_COUNT.max(sample.answered_count / STEP_DIVISOR);
         if self.is_overloaded {
             let doubling_count =
                 match sample.answered_count < SEVERE_ANSWER_COUNT * sample.refused_count {
-                    true => self.renewal_count.min(MAX_DOUBLING_COUNT),
-                    false => 0,
+                    true if self.have_clients_left => self.renewal_count.min(MAX_DOUBLING_COUNT),
+                    _ => 0,
                 };
             if self.samples_since_step >= OVERLOAD_SAMPLE_COUNT << doubling_count {
-                self.renewal_count = self.renewal_count.saturating_add(1);
+                let have_clients_left = std::mem::take(&mut self.have_clients_left);
+                self.renewal_count =
+                    self.renewal_count.saturating_add(1) * u32::from(have_clients_left);
                 (self.is_overloaded, self.follows_overload) = (false, true);
                 self.record_step(level, OVERLOAD_STEP_COUNT - RENEWAL_STEP_COUNT);
             }

@@ -108,10 +108,7 @@ impl ReadPool {
     ) -> Result<PoolTurn, CommandError> {
         let permit_count = if may_block { 1 } else { PERMITS_PER_CORE };
         let queue = &self.classes[class as usize].queue;
-        if class == CostClass::Cheap
-            && self.admission.is_overloaded()
-            && ticket.deadline.is_limited()
-        {
+        if class == CostClass::Cheap && ticket.is_overloaded() && ticket.deadline.is_limited() {
             // Otherwise the costliest searches would be the only ones that the event loops' queues never refuse.
             let turn_queue = &ticket.event_loop.turn_queue;
             drop(ticket.wait_in_queue(turn_queue, 1, ticket.deadline).await?);

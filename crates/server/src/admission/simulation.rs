@@ -171,8 +171,8 @@ fn stop_refusing_closed_loop_clients_once_their_number_is_constant() {
 }
 
 #[test]
-fn stop_refusing_less_often_while_an_overload_is_severe() {
-    let count_pauses = |refused_count| {
+fn stop_refusing_less_often_only_while_an_overload_is_severe_and_clients_leave() {
+    let count_pauses = |(refused_count, leaving_client_count)| {
         let (mut detector, mut search_count) = (OverloadDetector::default(), 0);
         let states = Vec::from_iter((0..300).map(|_| {
             let is_overloaded = detector.add_sample(BacklogSample {
@@ -180,6 +180,7 @@ fn stop_refusing_less_often_while_an_overload_is_severe() {
                 max_wait: Duration::from_millis(250),
                 answered_count: 100,
                 refused_count,
+                leaving_client_count: leaving_client_count * u64::from(search_count == 200),
                 ..BacklogSample::default()
             });
             search_count = (search_count + 200) * u64::from(!is_overloaded);
@@ -187,7 +188,10 @@ fn stop_refusing_less_often_while_an_overload_is_severe() {
         }));
         states.windows(2).filter(|pair| pair[0] && !pair[1]).count()
     };
-    assert_eq!([10, 200].map(count_pauses), [13, 4]);
+    assert_eq!(
+        [(10, 0), (200, 0), (10, 50), (200, 50)].map(count_pauses),
+        [13, 13, 14, 4]
+    );
 }
 
 #[test]

@@ -3,13 +3,13 @@
 use super::backlog::BacklogCounters;
 use super::cost_class::CostClass;
 use super::deadline::Deadline;
+use super::limited_read::LimitedRead;
 use super::memory_queue::MemoryQueue;
 use super::queue::{ReadQueue, Turn};
-use futures_util::FutureExt;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use tokio::time::{timeout, timeout_at};
+use tokio::time::timeout;
 use vecgraft_model::CommandError;
 
 /// Cheap searches that one event loop has begun. Each keeps a stack and a context. This many hide a round
@@ -32,6 +32,10 @@ pub struct Arrival {
     /// From its arrival to that of the connection's newest input. Refusing a search helps only newer
     /// ones, so the searches of a batch that arrived at once do not age behind one another.
     pub pipeline_wait: Duration,
+    /// `None` for a search from a router or a peer, which bounds the time to its reply.
+    pub time: Option<Instant>,
+    /// That router or peer is overloaded.
+    pub is_sender_overloaded: bool,
     /// Its wait on the node to which a router sends it. That node sees one batch of each connection, so it
     /// cannot tell an overload of the router from clients that wait for their replies.
     pub queue_delay: Duration,
@@ -95,6 +99,8 @@ impl LoopState {
 struct LoopCounters {
     refused_count: AtomicU64,
     expired_count: AtomicU64,
+    /// The refused searches that were admitted, and had no answer in time.
+    overdue_count: AtomicU64,
     turn_count: AtomicU64,
 }
 
@@ -102,6 +108,9 @@ pub struct Admission {
     pub(super) event_loops: Vec<LoopState>,
     pub(super) memory_queue: MemoryQueue,
     is_overloaded: AtomicBool,
+    creation_time: Instant,
+    /// A search that has arrived before this time, since `creation_time`, has a limit on the time to its reply.
+    reply_limit_end_us: AtomicU64,
     /// The bits of the fields of `ReadLoad`.
     load_bits: [AtomicU32; 2],
 }
@@ -132,6 +141,8 @@ impl Admission {
             event_loops: (0..loop_count).map(create_state).collect(),
             memory_queue: MemoryQueue::new(),
             is_overloaded: AtomicBool::new(false),
+            creation_time: Instant::now(),
+            reply_limit_end_us: AtomicU64::new(0),
             load_bits: Default::default(),
         }
     }
@@ -150,6 +161,11 @@ impl Admission {
     ) -> Result<Ticket<'_>, CommandError> {
         let (now, mut ticket) = (Instant::now(), self.admit_read(loop_index));
         ticket.deadline = Deadline::new(now - arrival.pipeline_wait, timeout);
+        (ticket.deadline).set_arrival_time(arrival.time.unwrap_or(now));
+        if arrival.is_sender_overloaded {
+            ticket.deadline.record_sender_overload();
+        }
+        ticket.check_reply_time(now)?;
         // That node enforces a `TIMEOUT` itself.
         let queue_delay = arrival.queue_delay * u32::from(timeout.is_none());
         ticket.check_wait(ticket.deadline, now + queue_delay)?;
@@ -199,6 +215,26 @@ impl Admission {
         self.sum_counters(|counters| counters.expired_count.load(Relaxed))
     }
 
+    pub(super) fn count_overdue_searches(&self) -> u64 {
+        self.sum_counters(|counters| counters.overdue_count.load(Relaxed))
+    }
+
+    /// Starts or ends the limit on the time to a reply. The searches that have arrived before its end keep it.
+    pub(super) fn set_reply_limit(&self, is_limited: bool) {
+        match is_limited {
+            true => self.reply_limit_end_us.store(u64::MAX, Relaxed),
+            false => {
+                let now_us = self.creation_time.elapsed().as_micros() as u64;
+                self.reply_limit_end_us.fetch_min(now_us, Relaxed);
+            }
+        }
+    }
+
+    fn has_reply_limit(&self, arrival_time: Instant) -> bool {
+        let arrival_us = (arrival_time - self.creation_time).as_micros() as u64;
+        arrival_us < self.reply_limit_end_us.load(Relaxed)
+    }
+
     pub(super) fn count_searching_loops(&self) -> u32 {
         let event_loops = self.event_loops.iter();
         (event_loops.filter(|event_loop| event_loop.count_searches() > 0)).count() as u32
@@ -225,40 +261,48 @@ impl Admission {
 }
 
 impl Ticket<'_> {
-    /// Drops `read` at the end of the `TIMEOUT`.
-    ///
-    /// Each caller's future contains this one, and is copied for each search. So it has no timer unless it needs one.
-    pub fn run_until_deadline<Output>(
-        &self,
-        read: impl Future<Output = Output>,
-    ) -> impl Future<Output = Result<Output, CommandError>> {
-        match self.deadline.get_end_time() {
-            None => read.map(Ok).left_future(),
-            Some(end_time) => (Box::pin(timeout_at(end_time.into(), read)))
-                .map(move |result| result.map_err(|_| self.record_expiry(end_time)))
-                .right_future(),
-        }
+    /// Drops `read` at the end of the `TIMEOUT`, or when an overload makes its reply due.
+    pub fn run_until_deadline<Read: Future>(&self, read: Read) -> LimitedRead<'_, Read> {
+        LimitedRead::new(self, read)
     }
 
-    /// Drops `routing` if an overload begins while the search should still be in the queue of its node.
+    /// Returns whether this process or the sender of the search is overloaded.
+    pub(super) fn is_overloaded(&self) -> bool {
+        self.admission.is_overloaded() || self.deadline.is_sender_overloaded()
+    }
+
+    /// Drops `routing` when an overload makes its reply due, or begins while the search should still be in the queue of its node.
     pub async fn run_until_refusal<Output>(
         &self,
         routing: impl Future<Output = Output>,
     ) -> Result<Output, CommandError> {
         let mut routing = pin!(routing);
+        if self.deadline.get_reply_time().is_none() {
+            // That node enforces a `TIMEOUT`.
+            return Ok(routing.await);
+        }
         while let Some(turn_time) = self.late_turn_time.filter(|&time| Instant::now() < time) {
             self.check_wait(self.deadline, turn_time)?;
             if let Ok(output) = timeout(CLASS_POLL_INTERVAL, &mut routing).await {
                 return Ok(output);
             }
         }
-        Ok(routing.await)
+        self.run_until_deadline(routing).await
     }
 
-    /// Fails after the end of the `TIMEOUT`.
+    /// Fails after the end of the `TIMEOUT`, or when an overload makes the reply due.
     pub(super) fn check_end_time(&self) -> Result<(), CommandError> {
-        let end_time = (self.deadline.get_end_time()).filter(|time| *time <= Instant::now());
+        let (now, counters) = (Instant::now(), &self.event_loop.counters);
+        (self.check_reply_time(now))
+            .inspect_err(|_| _ = counters.overdue_count.fetch_add(1, Relaxed))?;
+        let end_time = (self.deadline.get_end_time()).filter(|time| *time <= now);
         end_time.map_or(Ok(()), |end_time| Err(self.record_expiry(end_time)))
+    }
+
+    fn check_reply_time(&self, now: Instant) -> Result<(), CommandError> {
+        let result =
+            (self.deadline).check_reply_time(now, |time| self.admission.has_reply_limit(time));
+        result.inspect_err(|_| _ = self.event_loop.counters.refused_count.fetch_add(1, Relaxed))
     }
 
     fn record_expiry(&self, end_time: Instant) -> CommandError {
@@ -295,9 +339,7 @@ impl Ticket<'_> {
         loop {
             match timeout(CLASS_POLL_INTERVAL, &mut wait).await {
                 Ok(result) => return result,
-                Err(_) if self.admission.is_overloaded() => {
-                    self.check_wait(deadline, Instant::now())?
-                }
+                Err(_) if self.is_overloaded() => self.check_wait(deadline, Instant::now())?,
                 Err(_) => {}
             }
         }
@@ -318,6 +360,7 @@ impl Ticket<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use futures_util::FutureExt;
 
     #[test]
     fn refuse_a_routed_search_for_the_queue_of_its_node_only_in_an_overload() {
@@ -346,6 +389,44 @@ mod tests {
         admission.publish_load(ReadLoad::default(), true);
         let result = timeout(Duration::from_secs(60), routing).await.unwrap();
         assert!(matches!(result, Err(CommandError::Timeout(_))));
+    }
+
+    #[tokio::test]
+    async fn end_any_wait_of_a_search_that_has_met_an_overload() {
+        let admission = Admission::new(1);
+        let admit_search = |timeout| {
+            admission
+                .admit_search(0, Arrival::default(), timeout)
+                .unwrap()
+        };
+        let [ticket, unlimited_ticket] = [None, Some(Duration::ZERO)].map(admit_search);
+        std::thread::sleep(Duration::from_millis(1));
+        admission.set_reply_limit(true);
+        admission.set_reply_limit(false);
+        let later_ticket = admit_search(None);
+        let read = ticket.run_until_refusal(std::future::pending::<()>());
+        let result = timeout(Duration::from_secs(60), read).await.unwrap();
+        assert!(matches!(result, Err(CommandError::Timeout(_))));
+        assert_eq!(admission.count_overdue_searches(), 1);
+        let later_time = Instant::now() + Duration::from_secs(60);
+        assert!(
+            [later_ticket, unlimited_ticket]
+                .iter()
+                .all(|ticket| ticket.check_reply_time(later_time).is_ok())
+        );
+    }
+
+    #[tokio::test]
+    async fn refuse_a_started_search_of_an_overloaded_sender_on_a_node_that_is_not() {
+        let (admission, queue) = (Admission::new(1), ReadQueue::new(1));
+        let _turn = queue.try_take_turn(1);
+        let arrival = Arrival {
+            is_sender_overloaded: true,
+            ..Arrival::default()
+        };
+        let ticket = admission.admit_search(0, arrival, None).unwrap();
+        let result = timeout(Duration::from_secs(60), ticket.wait_after_start(&queue, 1)).await;
+        assert!(matches!(result, Ok(Err(CommandError::Timeout(_)))));
     }
 
     #[tokio::test]

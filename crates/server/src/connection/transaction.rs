@@ -240,6 +240,7 @@ impl<B: Backend> Connection<B> {
             encoded,
             min_position,
             shape,
+            ..ReadRequest::default()
         }))
         .await
     }

@@ -54,29 +54,37 @@ impl DeferredReads {
         });
     }
 
+    /// Records that a peer has had the first read for `duration`, and has not answered it.
+    pub fn record_failed_forwarding(&mut self, duration: Duration) {
+        self.reads[0].request.forwarding_wait += duration;
+    }
+
     pub fn pop_read(&mut self) -> Option<ReadRequest> {
         self.reads.pop_front().map(|read| read.request)
     }
 
     /// Answers the first searches if they have waited too long, and returns a batch of the following
-    /// reads, if any, with the tickets of its searches. It will wait for `queue_delay` on its node.
+    /// reads, if any, with the ticket of the first if that is a search. It will wait for `queue_delay` on its node.
     pub fn admit_batch<'a>(
         &mut self,
         admission: &'a Admission,
         requester: &mut impl Requester,
         min_position: Position,
         queue_delay: Duration,
-    ) -> Option<(ReadBatch, Vec<Ticket<'a>>)> {
-        let (mut reads, mut tickets) = (Vec::with_capacity(self.reads.len()), Vec::new());
+    ) -> Option<(ReadBatch, Option<Ticket<'a>>)> {
+        let (mut reads, mut first_ticket) = (Vec::with_capacity(self.reads.len()), None);
         while let Some(read) = self.reads.get_mut(reads.len()) {
             let pipeline_wait = requester.get_newest_arrival_time() - read.arrival_time;
             if let (Some(search), None) = (read.request.get_single_search(), &read.refusal) {
                 let arrival = Arrival {
                     pipeline_wait,
+                    time: Some(read.arrival_time),
+                    is_sender_overloaded: false,
                     queue_delay,
                 };
                 match admission.admit_search(requester.get_loop_index(), arrival, search.timeout) {
-                    Ok(ticket) => tickets.push(ticket),
+                    Ok(ticket) if reads.is_empty() => first_ticket = Some(ticket),
+                    Ok(_) => {}
                     Err(error) => read.refusal = Some(error),
                 }
             }
@@ -102,9 +110,20 @@ impl DeferredReads {
             reads: reads.into(),
             position_timeout: POSITION_TIMEOUT,
             max_reply_bytes: BATCH_REPLY_BYTES,
+            is_sender_overloaded: admission.is_overloaded(),
             ..ReadBatch::default()
         };
-        (!batch.reads.is_empty()).then_some((batch, tickets))
+        (!batch.reads.is_empty()).then_some((batch, first_ticket))
+    }
+
+    /// Returns how many of a batch of `read_count` share a refusal of its first search. They have waited with it,
+    /// and would each wait again only to be refused.
+    pub fn count_refusable_reads(&self, read_count: usize) -> usize {
+        let has_no_timeout = |read: &&DeferredRead| {
+            (read.request.get_single_search()).is_some_and(|search| search.timeout.is_none())
+        };
+        let reads = self.reads.iter().take(read_count);
+        reads.take_while(has_no_timeout).count().max(1)
     }
 
     /// Makes `outcome` the reply to the first read, and returns that read. Fails with the size of the

@@ -88,6 +88,7 @@ impl ReadHost for LinkReader {
             version: RespVersion::Resp2,
             receive_time: Instant::now(),
             pipeline_wait: Duration::ZERO,
+            is_sender_overloaded: batch.is_sender_overloaded,
             reply: BatchReply::default(),
             reply_bytes: 0,
             max_reply_bytes: batch.max_reply_bytes,
@@ -159,6 +160,7 @@ struct BatchRequester {
     version: RespVersion,
     receive_time: Instant,
     pipeline_wait: Duration,
+    is_sender_overloaded: bool,
     reply: BatchReply,
     reply_bytes: usize,
     max_reply_bytes: usize,
@@ -271,6 +273,10 @@ impl Requester for BatchRequester {
 
     fn get_resp_version(&self) -> RespVersion {
         self.version
+    }
+
+    fn is_sender_overloaded(&self) -> bool {
+        self.is_sender_overloaded
     }
 
     fn get_arrival_time(&self) -> Instant {

@@ -2,7 +2,7 @@
 //!
 //! Invariant (P3, P4): a forwarded answer is one that this node could have given. Its position is at
 //! least this node's when the search was sent, and this node has reached it before the client sees it.
-//! After any failure the search runs here.
+//! After any failure but the end of its `TIMEOUT`, the search runs here.
 
 use super::deferred_reads::DeferredReads;
 use crate::admission::record_forwarded_batch;
@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use vecgraft_forwarding::{ReadLink, RequestOutcome, get_role_cost};
-use vecgraft_model::{NodeRole, Position};
+use vecgraft_model::{CommandError, NodeRole, Position};
 
 /// The least utilization at which a node forwards.
 const REPLICA_MIN_UTILIZATION: f32 = 0.7;
@@ -78,7 +78,7 @@ impl ForwardingSession {
         let Some((link, position)) = select_link(server, requester.get_loop_index()) else {
             return Ok(false);
         };
-        let Some((batch, _)) =
+        let Some((batch, Some(ticket))) =
             self.deferred
                 .admit_batch(&server.admission, requester, position, Duration::ZERO)
         else {
@@ -87,10 +87,18 @@ impl ForwardingSession {
         record_forwarded_batch();
         let start_time = Instant::now();
         let execution = async {
-            let mut outcomes = link.execute_batch(batch).await?.outcomes;
-            // An error, such as one about memory, may not hold for this node.
-            outcomes.truncate(outcomes.iter().map_while(get_answer_position).count());
-            let position = get_answer_position(outcomes.last()?)?;
+            let reads = batch.reads.clone();
+            let reply = ticket.run_until_refusal(link.execute_batch(batch));
+            let mut outcomes = reply.await.ok()??.outcomes;
+            // Another error, such as one about memory, may not hold for this node.
+            let final_outcomes = outcomes.iter().zip(&*reads).take_while(|(outcome, read)| {
+                get_answer_position(outcome).is_some()
+                    || (read.timeout.is_some() && matches!(outcome, Err(CommandError::Timeout(_))))
+            });
+            outcomes.truncate(final_outcomes.count());
+            let Some(position) = outcomes.iter().rev().find_map(get_answer_position) else {
+                return Some(outcomes);
+            };
             let result = server
                 .node
                 .wait_for_position(position, CATCH_UP_TIMEOUT)
@@ -112,6 +120,9 @@ impl ForwardingSession {
             Some(())
         });
         let answered_count = answers.count() as u64;
+        if answered_count == 0 {
+            self.deferred.record_failed_forwarding(duration);
+        }
         record_forwarded_batch();
         state
             .forwarded_search_count

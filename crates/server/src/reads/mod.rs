@@ -61,8 +61,11 @@ pub fn admit_request<'a>(
     let Some(search) = request.get_single_search() else {
         return Ok(admission.admit_read(loop_index));
     };
+    let arrival_time = requester.get_arrival_time();
     let arrival = Arrival {
-        pipeline_wait: requester.get_newest_arrival_time() - requester.get_arrival_time(),
+        pipeline_wait: requester.get_newest_arrival_time() - arrival_time + request.forwarding_wait,
+        time: requester.find_client().map(|_| arrival_time),
+        is_sender_overloaded: requester.is_sender_overloaded(),
         queue_delay: Duration::ZERO,
     };
     admission.admit_search(loop_index, arrival, search.timeout)

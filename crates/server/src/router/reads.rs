@@ -11,6 +11,7 @@ use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
 use crate::server::Server;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 use vecgraft_forwarding::{
@@ -79,7 +80,7 @@ impl RoutedReads {
             }
         };
         let links = &server.forwarding.event_loops[requester.get_loop_index()].links;
-        let Some((mut batch, tickets)) = (self.deferred).admit_batch(
+        let Some((mut batch, ticket)) = (self.deferred).admit_batch(
             &server.admission,
             requester,
             position,
@@ -89,10 +90,9 @@ impl RoutedReads {
         };
         let (start_time, mut is_reserved) = (Instant::now(), false);
         loop {
-            // Only the first read is refused, so it must be a search.
-            let ticket =
-                (tickets.first()).filter(|_| !is_reserved && tickets.len() == batch.reads.len());
-            let mut reply = fetch_reply(server, requester, &batch, ticket).await?;
+            let ticket = ticket.as_ref().filter(|_| !is_reserved);
+            let refusable_count = self.deferred.count_refusable_reads(batch.reads.len());
+            let mut reply = fetch_reply(server, requester, &batch, ticket, refusable_count).await?;
             if let Some(error) = reply.lost_position_error.take()
                 && let Some(Ok(result)) = reply.outcomes.first()
             {
@@ -142,12 +142,16 @@ impl RoutedReads {
         let latency = start_time.elapsed();
         for (index, outcome) in outcomes.into_iter().enumerate() {
             let position = (outcome.as_ref()).map_or(Position(0), |result| result.position);
+            let is_refused = matches!(outcome, Err(CommandError::Timeout(_)));
             let request = match self.deferred.answer_read(requester, outcome, is_reserved) {
                 Ok(request) => request,
                 Err(reply_bytes) if index == 0 => return Err(reply_bytes),
                 Err(_) => break,
             };
             self.positions.lock().record_read(position);
+            if is_refused {
+                continue;
+            }
             let kind =
                 (request.get_single_search()).map_or(CommandKind::Read, |_| CommandKind::Search);
             latencies[kind as usize].record_latency(latency);
@@ -157,21 +161,27 @@ impl RoutedReads {
     }
 }
 
+/// A refusal by `ticket` is the reply to the first `refusable_count` reads.
 async fn fetch_reply(
     server: &Server<Router>,
     requester: &mut impl Requester,
     batch: &ReadBatch,
     ticket: Option<&Ticket<'_>>,
+    refusable_count: usize,
 ) -> Result<BatchReply, CloseReason> {
     let loop_index = requester.get_loop_index();
     let routing = async {
-        let routing = route_batch(server, loop_index, batch.clone());
+        let routing = pin!(route_batch(server, loop_index, batch.clone()));
         let Some(ticket) = ticket else {
             return routing.await;
         };
-        (ticket.run_until_refusal(routing).await).unwrap_or_else(|error| {
+        let result = match ticket.wait_for_routing_turn(batch.reads.len()).await {
+            Ok(()) => ticket.run_until_refusal(routing).await,
+            Err(error) => Err(error),
+        };
+        result.unwrap_or_else(|error| {
             Ok(BatchReply {
-                outcomes: vec![Err(error)],
+                outcomes: vec![Err(error); refusable_count],
                 ..BatchReply::default()
             })
         })

@@ -217,7 +217,9 @@ impl Pipeline {
             _ if is_overdue && !self.has_filled_budget => ReadAheadMode::OverduePipeline,
             _ if self.holds_write_permit() => ReadAheadMode::Pipeline,
             _ if self.has_waited_for_data => ReadAheadMode::Unlimited,
-            Wait::Yield | Wait::Request(WaitReason::Queue) => ReadAheadMode::Queue,
+            Wait::Yield | Wait::Request(WaitReason::Queue | WaitReason::Execution { .. }) => {
+                ReadAheadMode::Queue
+            }
             _ => ReadAheadMode::MinimumRate,
         }
     }
