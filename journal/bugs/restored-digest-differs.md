@@ -23,7 +23,11 @@ A fault of size cannot be silent either: a restored node compares its digests wi
 
 ## Fix
 
-None in the product. The script compares at one position, which has been done at 10M and not at 20M.
+None in the product. The script compares at one position.
+
+At 18M marketplace documents, on commit 14999ac0, a replica with 48 shards wrote a backup of 14.7 GB to MinIO in 60 s, under 2,000 writes/s. Another machine restored it in 49 s, and started
+on it as a read replica with 13 shards. It resumed without a sync or a rebuild. Its digest equalled those of the other nodes at each of 20 positions that both reported.
+Digests that were taken a few milliseconds apart differed in the link part, as in the first measurement: the primary was auditing.
 
 Cost: none.
 
