@@ -3,7 +3,7 @@
 use super::field::{FieldRules, InvalidElement};
 use super::options::Mapping;
 use crate::row::{Row, format_names, quote_name};
-use crate::schema::{Index, is_refused_value, list_definitions};
+use crate::schema::{FieldType, Index, is_refused_value, list_definitions};
 use crate::source::{FileFormat, Input};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -40,6 +40,8 @@ pub struct Write {
     /// The first sets the fields.
     pub commands: Vec<u8>,
     pub command_count: usize,
+    /// Each counts once for each index that has it.
+    pub vector_count: usize,
 }
 
 impl Write {
@@ -99,7 +101,11 @@ impl Encoder<'_> {
                     &[b"PEXPIREAT", &hash.key, unix_ms.to_string().as_bytes()],
                 ),
             }
+            let definitions = (hash.fields.iter())
+                .flat_map(|(name, _)| list_definitions(self.indexes, &hash.key, name));
+            let vectors = definitions.filter(|(_, own)| matches!(own, FieldType::Vector { .. }));
             writes.push(Write {
+                vector_count: vectors.count(),
                 row_number: row.number,
                 key: hash.key.clone(),
                 commands,

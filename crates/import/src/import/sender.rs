@@ -25,6 +25,8 @@ const MAX_PENDING_BYTES: usize = 32 << 20;
 const MAX_TRANSACTION_WRITE_COUNT: usize = 256;
 /// Only a single row can exceed it.
 const MAX_TRANSACTION_BYTES: usize = 256 << 10;
+/// A primary searches the neighbors of so many while it commits earlier writes.
+const MAX_TRANSACTION_VECTOR_COUNT: usize = 16;
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The transactions that are not complete, oldest first.
@@ -153,15 +155,17 @@ impl<'a> Sender<'a> {
     pub fn send_batch(&mut self, writes: Vec<Write>, cursor: Cursor) -> Result<()> {
         let input = &self.inputs[cursor.input_index];
         let mut transaction = Vec::new();
-        let mut byte_count = 0;
+        let (mut byte_count, mut vector_count) = (0, 0);
         for write in writes {
             byte_count += write.commands.len();
-            if transaction.len() == MAX_TRANSACTION_WRITE_COUNT
-                || (byte_count > MAX_TRANSACTION_BYTES && !transaction.is_empty())
-            {
+            vector_count += write.vector_count;
+            let exceeds_limit = transaction.len() == MAX_TRANSACTION_WRITE_COUNT
+                || byte_count > MAX_TRANSACTION_BYTES
+                || vector_count > MAX_TRANSACTION_VECTOR_COUNT;
+            if exceeds_limit && !transaction.is_empty() {
                 let full = Transaction::new(input, std::mem::take(&mut transaction));
                 self.window.transactions.push_back((full, None));
-                byte_count = write.commands.len();
+                (byte_count, vector_count) = (write.commands.len(), write.vector_count);
             }
             transaction.push(write);
         }
