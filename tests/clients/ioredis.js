@@ -62,6 +62,13 @@ async function runFailoverDetector() {
   await support.reportStep(await outcome);
 }
 
+async function runWatch() {
+  const client = new Redis({ ...support.addresses[0], maxRetriesPerRequest: null });
+  await client.on("error", () => {}).watch("guarded");
+  await support.reportStep("watched");
+  await client.multi().hset("guarded", "f", "stale").exec().catch(console.error);
+}
+
 await support.runScenario({
   documents: runDocuments,
   failover: runFailover,
@@ -69,4 +76,5 @@ await support.runScenario({
   planned_failover: runPlannedFailover,
   planned_failover_without_role_check: () => runPlannedFailover({ enableReadyCheck: false }),
   replica: runReplica,
+  watch: runWatch,
 });

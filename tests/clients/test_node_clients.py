@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, Node, require_program, skip_test, wait_until
-from harness.router import repeat_through_router
+from harness.router import RoutedCluster, repeat_through_router
 
 DIRECTORY = Path(__file__).parent
 SCRIPTS = ["node_redis.js", "ioredis.js"]
@@ -121,3 +121,25 @@ def test_read_from_replica_only_once_it_serves(cluster: Cluster, name: str) -> N
         script.resume()
         wait_until(lambda: replica.get_info("stats")["read_count"] != "0", "a read on the replica")
         script.resume()
+
+
+@pytest.mark.parametrize(
+    "cluster",
+    [
+        pytest.param(
+            Cluster,
+            marks=pytest.mark.xfail(
+                reason="ioredis reconnects without its WATCH", strict=True, raises=AssertionError
+            ),
+        ),
+        RoutedCluster,
+    ],
+    indirect=True,
+)
+def test_keep_the_watch_of_ioredis_through_a_crash(cluster: Cluster, primary: Node) -> None:
+    with run_script("ioredis.js", "watch", [primary]) as script:
+        script.wait_for_step("watched")
+        node = cluster.wait_for_primary([cluster.nodes[0].restart()])
+        node.execute("HSET", "guarded", "f", "new")
+        script.resume()
+    assert node.execute("HGET", "guarded", "f") == b"new"
