@@ -15,7 +15,7 @@
 | The host accepts the connection, but nothing answers | The force waits for 10 s. It is then refused for a voter, and goes on for a read replica. |
 | Absent, but named by an earlier comparison of this process | Refused |
 
-One of two voters that has kept running does not wait for the other, which has acknowledged nothing alone unless it was forced too. An independent tester (a model) showed that the two then fork, and keep their data; that is open. A hung read replica holds no write that was promised there, and one of hundreds should not turn each force into a `DISCARD`. `INIT` waits for such nodes too.
+One of two voters that has kept running does not wait for the other, which has acknowledged nothing alone unless it was forced too. An independent tester (a model) showed that the two then fork, and keep their data; [that is fixed](force-beside-hung-forced-node.md). A hung read replica holds no write that was promised there, and one of hundreds should not turn each force into a `DISCARD`. `INIT` waits for such nodes too.
 
 The first version reported such a node before it had compared the logs of the others, so its advice to `DISCARD` hid their writes. An independent tester (a model) found that.
 

@@ -2,12 +2,13 @@
 
 from collections.abc import Sequence
 
+import pytest
 from failover_load import try_write
 
 from harness import Cluster, Node, wait_until
 
 ROUND_TRIP_S = 0.6
-TIMEOUT_S = 120
+TIMEOUT_S = 240
 
 
 def wait_for_write(nodes: Sequence[Node], key: str) -> Node:
@@ -33,3 +34,30 @@ def test_write_serve_and_fail_over_with_distant_voters(cluster: Cluster) -> None
     for node in (replica, primary.start()):
         node.wait_until_serving(successor.get_position(), TIMEOUT_S)
         assert node.execute("EXISTS", "first", "second") == 2
+
+
+def test_accept_writes_with_very_distant_voters(cluster: Cluster) -> None:
+    proxies = cluster.start_proxied_voters()
+    for proxy in proxies.values():
+        proxy.round_trip_s = 2.5
+    for proxy in proxies.values():
+        proxy.drop_connections()
+
+    wait_for_write(list(proxies), "key")
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_serve_with_a_round_trip_above_the_handshake_timeout(
+    cluster: Cluster, has_checkpoint: bool
+) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    replica = cluster.create_node(replica_of=proxy.address)
+    if has_checkpoint:
+        replica.start().wait_for_all_vectors().execute("SAVE")
+        replica.kill()
+    primary.execute("HSET", "key", "field", 1)
+    proxy.round_trip_s = 3.2
+
+    replica.start().wait_until_serving(primary.get_position(), TIMEOUT_S)
+
+    assert replica.execute("EXISTS", "key") == 1

@@ -197,3 +197,31 @@ def test_force_one_of_two_voters_beside_the_paused_other(cluster: Cluster) -> No
 
     assert "every acknowledged write" in force_failover(follower)
     assert follower.execute("EXISTS", "key") == 1
+
+
+def test_refuse_a_force_beside_a_hung_voter_that_was_forced_before(cluster: Cluster) -> None:
+    first, second = cluster.start_voters([4, 3])
+    second.pause()
+    force_failover(first)
+    first.execute("HSET", "key", "field", 1)
+    first.pause()
+    second.resume()
+
+    with pytest.raises(redis.ResponseError, match=f"{first.address} may have client writes"):
+        force_failover(second)
+
+    first.resume()
+    assert second.wait_until_serving(first.get_position()).execute("EXISTS", "key") == 1
+
+
+def test_refuse_a_force_beside_a_hung_replica_that_was_forced_before(
+    cluster: Cluster, primary: Node
+) -> None:
+    second, first = start_known_replicas(cluster, primary)
+    kill_nodes((second, primary))
+    force_failover(first)
+    first.execute("HSET", "key", "field", 1)
+    first.pause()
+
+    with pytest.raises(redis.ResponseError, match=f"{first.address} may have client writes"):
+        force_failover(second.start().wait_until_loaded())

@@ -1,5 +1,7 @@
 """Voters that all return on old disks, beside a node or a flag that shows it."""
 
+import shutil
+
 import pytest
 import redis
 from failover_load import (
@@ -51,6 +53,32 @@ def test_wait_with_a_disk_from_before_the_voters_of_the_flag_were_added_again(
 
     wait_for_voters([first, *(node.start() for node in others)])
     assert first.execute("EXISTS", "later") == 1
+
+
+def test_wait_with_the_disk_of_a_lone_primary_for_voters_at_reused_addresses(
+    cluster: Cluster, primary: Node
+) -> None:
+    others = [cluster.start_replica(primary).wait_for_all_vectors() for _ in range(2)]
+    state_path = primary.data_directory / "consensus.state"
+    for node in others:
+        change_voters(cluster, cluster.nodes, "ADD", node)
+    wait_until(lambda: others[1].address.encode() in state_path.read_bytes(), "the stored voters")
+    for node in others:
+        change_voters(cluster, cluster.nodes, "REMOVE", node)
+    assert primary.terminate() == 0
+    image = shutil.copytree(primary.data_directory, cluster.directory / "image")
+    cluster.wait_for_primary([primary.start()])
+    for node in others:
+        change_voters(cluster, cluster.nodes, "ADD", node)
+    write_later_key(cluster, cluster.nodes)
+    kill_nodes(cluster.nodes)
+    replace_disk(primary, image)
+
+    primary.start(voters=",".join(node.address for node in cluster.nodes))
+
+    check_refusals([primary.wait_for_detail("this disk may be old")])
+    wait_for_voters([primary, *(node.start() for node in others)])
+    assert primary.execute("EXISTS", "later") == 1
 
 
 @pytest.mark.parametrize("action", ["flag", "force"])

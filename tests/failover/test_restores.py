@@ -4,9 +4,11 @@ import shutil
 
 import pytest
 import redis
-from failover_load import force_failover, replace_disk, try_write, wait_for_voters
+from failover_load import change_voters, force_failover, replace_disk, try_write, wait_for_voters
 
 from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
+from harness.catalog import load_catalog
+from harness.router import create_router
 
 
 def replace_disk_with_backup(node: Node, has_state: bool = True) -> None:
@@ -207,3 +209,69 @@ def test_keep_a_restored_voter_out_of_a_formation_of_the_original(
     wait_for_voters(cluster.initialize_voters(restored))
     assert reused.execute("EXISTS", "later") == 0
     assert original.get_info()["state"] != "serving"
+
+
+def test_keep_the_voters_serving_while_the_former_holder_of_the_backup_redoes_its_log(
+    cluster: Cluster,
+) -> None:
+    first = cluster.start_primary(cluster_name="original")
+    first.execute("HSET", "key", "field", 1)
+    first.execute("BACKUP", "nightly")
+    replace_disk_with_backup(first)
+    cluster.initialize_voters([first.start(cluster_name="restored")])
+    voter = cluster.start_replica(first).wait_for_all_vectors()
+    change_voters(cluster, cluster.nodes, "ADD", voter)
+    change_voters(cluster, cluster.nodes, "REMOVE", first)
+    # The first batch of the redo then outlasts a poll.
+    load_catalog(cluster.wait_for_primary([voter]))
+    wait_for_convergence(cluster.nodes)
+
+    for _ in range(5):
+        assert first.terminate() == 0
+        first.start(replica_of=voter.address).wait_until_serving(voter.get_position())
+
+    assert try_write(voter) == "OK"
+    assert "another cluster" not in first.read_log()
+
+
+def restore_two_voters(cluster: Cluster) -> tuple[Node, Node]:
+    """The first holds the backup, of whose checkpoint `image` beside its directory has a copy."""
+    first = cluster.start_primary(cluster_name="original")
+    first.execute("HSET", "key", "field", 1)
+    first.execute("BACKUP", "nightly")
+    replace_disk_with_backup(first)
+    second = cluster.create_node(cluster_name="restored")
+    first.flags["cluster_name"] = "restored"
+    cluster.start_group([first, second])
+    return first, second
+
+
+def test_rejoin_a_restored_cluster_after_the_loss_of_the_log(cluster: Cluster) -> None:
+    first, second = restore_two_voters(cluster)
+    manifest_path = first.data_directory / "checkpoint" / "manifest"
+    backup_bytes = (first.data_directory.with_name("image") / "checkpoint/manifest").read_bytes()
+    wait_until(lambda: manifest_path.read_bytes() != backup_bytes, "a new checkpoint")
+    wait_for_voters([first, second])
+    first.kill()
+    shutil.rmtree(first.data_directory / "log")
+
+    wait_for_voters([first.start(), second])
+
+    assert first.execute("EXISTS", "key") == 1
+
+
+def test_route_to_a_restored_cluster_whose_voter_has_not_redone_its_log(cluster: Cluster) -> None:
+    first, second = restore_two_voters(cluster)
+    wait_for_voters([first, second])
+    kill_nodes([first, second])
+    checkpoint_directory = first.data_directory / "checkpoint"
+    shutil.rmtree(checkpoint_directory)
+    shutil.copytree(first.data_directory.with_name("image") / "checkpoint", checkpoint_directory)
+    (first.data_directory / "log" / "status").unlink()
+    first.start().wait_until_loaded()
+    router = create_router(cluster, first, second, cluster_name="restored").start()
+    router.wait_for_detail(second.address)
+
+    second.start()
+
+    assert wait_until(lambda: router.execute("EXISTS", "key"), "a routed read") == 1

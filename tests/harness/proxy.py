@@ -24,6 +24,8 @@ class Proxy:
         self.round_trip_s = 0.0
         # Adds the round trip of the TCP handshake, which the kernel completes at once, to the next.
         self.delays_first_bytes = True
+        # Closes each connection whose preamble has this service number.
+        self.refused_service: int | None = None
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.port: int = self._listener.getsockname()[1]
         self.address = f"127.0.0.1:{self.port}"
@@ -63,6 +65,9 @@ class Proxy:
 
     def _serve_client(self, client: socket.socket) -> None:
         target = ("127.0.0.1", self.target_port)
+        if self.refused_service is not None and peek_service(client) == self.refused_service:
+            client.close()
+            return
         time.sleep(self.round_trip_s * self.delays_first_bytes)
         with contextlib.suppress(OSError), client, socket.create_connection(target) as server:
             with self._lock:
@@ -95,6 +100,13 @@ class Proxy:
             now = time.monotonic()
             self._next_send_time = max(now, self._next_send_time) + byte_count / rate
             return self._next_send_time - now
+
+
+def peek_service(client: socket.socket) -> int | None:
+    """Returns the service number in the preamble of a connection from another node."""
+    with contextlib.suppress(OSError, IndexError):
+        return client.recv(6, socket.MSG_PEEK | socket.MSG_WAITALL)[4]
+    return None
 
 
 def receive_chunks(source: socket.socket, delay_s: float) -> Iterator[bytes]:

@@ -3,17 +3,19 @@
 import shutil
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 import redis
 from failing_read import preload_failing_reads
 from stored_directory import DIRECTORIES_PATH
-from stored_keys import StoredKeys, find_file
+from stored_keys import StoredKeys, find_file, overwrite_bytes
 
 from harness import Cluster, Node, kill_nodes, wait_until
 
 MANIFEST_PATTERN = "checkpoint/manifest"
 START_PATTERNS = ["log/*.segment", "log/status", "consensus.state"]
+TRANSFER_SERVICE = 2
 
 
 def wait_for_log_line(node: Node, text: str, previous_count: int = 0) -> None:
@@ -32,6 +34,17 @@ def write_batch(cluster: Cluster, voters: list[Node], keys: StoredKeys) -> None:
         return False
 
     wait_until(is_acknowledged, "an acknowledged batch")
+
+
+def try_force(node: Node) -> bool:
+    with suppress(redis.ResponseError):
+        return bool(node.execute("FAILOVER", "FORCE"))
+    return False
+
+
+def copy_stopped_directory(node: Node) -> Path:
+    assert node.terminate() == 0
+    return shutil.copytree(node.data_directory, node.data_directory.with_name("image"))
 
 
 def save_checkpoints(nodes: list[Node], keys: StoredKeys) -> None:
@@ -94,10 +107,10 @@ def test_keep_the_files_of_a_voter_whose_reads_fail_at_its_start(
         node.start()
     failure_path = preload_failing_reads(cluster, [voter])
     failure_path.hardlink_to(find_file(voter, pattern))
-    assert voter.spawn().wait_for_exit() != 0
-    assert not list(voter.data_directory.glob("*.damaged*"))
+    wait_for_log_line(voter.spawn(), "the read will be repeated", previous_count=2)
     failure_path.unlink()
-    wait_until_voting(voter.start())
+    wait_until_voting(voter)
+    assert not list(voter.data_directory.rglob("*.damaged*"))
     keys.check_node(voter)
     assert voter.get_info()["last_sync_mode"] == "resume"
 
@@ -120,17 +133,41 @@ def test_replace_an_unreadable_file_of_a_voter_while_the_others_have_a_primary(
     assert list(voter.data_directory.glob("*.damaged*"))
 
 
-def test_keep_an_unreadable_log_from_a_lone_primary_that_may_have_an_old_disk(
-    cluster: Cluster, primary: Node
+@pytest.mark.parametrize("has_old_disk", [False, True])
+def test_replace_an_unreadable_log_only_if_the_restarted_lone_primary_has_its_writes(
+    cluster: Cluster, primary: Node, has_old_disk: bool
 ) -> None:
     replica = cluster.start_replica(primary)
-    save_checkpoints([replica], StoredKeys(primary, key_count=200))
-    replica.kill()
-    cluster.wait_for_primary([primary.restart()])
+    keys = StoredKeys(primary, key_count=200)
+    save_checkpoints([replica], keys)
+    image = copy_stopped_directory(primary)
+    cluster.wait_for_primary([primary.start()])
+    keys.write_batches(primary, 20)
+    assert replica.wait_until_serving(keys.get_position()).terminate() == 0
+    primary.kill()
+    cluster.wait_for_primary([primary.start(**({"data_dir": image} if has_old_disk else {}))])
     preload_failing_reads(cluster, [replica]).hardlink_to(find_file(replica, "log/*.segment"))
 
-    assert replica.spawn().wait_for_exit() != 0
-    assert not list(replica.data_directory.glob("*.damaged*"))
+    if has_old_disk:
+        assert replica.spawn().wait_for_exit() != 0
+        assert not list(replica.data_directory.rglob("*.damaged*"))
+    else:
+        keys.check_node(replica.start())
+
+
+def test_keep_an_unreadable_log_from_the_voters_of_another_cluster(
+    cluster: Cluster, primary: Node
+) -> None:
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    assert replica.terminate() == 0
+    primary.kill()
+    shutil.rmtree(replica.data_directory / "checkpoint")
+    (replica.data_directory / "checkpoint.history").unlink(missing_ok=True)
+    other_primary, _ = cluster.start_voters([4, 2])
+    preload_failing_reads(cluster, [replica]).hardlink_to(find_file(replica, "log/*.segment"))
+
+    assert replica.spawn(replica_of=other_primary.address).wait_for_exit() != 0
+    assert not list(replica.data_directory.rglob("*.damaged*"))
 
 
 @pytest.mark.parametrize("voter_count", [2, 3])
@@ -193,20 +230,87 @@ def test_upgrade_after_a_first_start_with_an_unreadable_manifest(cluster: Cluste
     assert "new_cluster_id: Some" not in primary.read_log()
 
 
-@pytest.mark.xfail(
-    reason="without a primary, nothing shows that the log is redundant",
-    strict=True,
-    raises=AssertionError,
+@pytest.mark.parametrize(
+    ("pattern", "shard_counts"),
+    [*((pattern, (4, 2, 7)) for pattern in START_PATTERNS), (START_PATTERNS[0], (4, 2))],
 )
-def test_start_all_voters_while_one_has_an_unreadable_log(cluster: Cluster) -> None:
-    *others, voter = voters = cluster.start_voters()
+def test_start_all_voters_while_one_has_an_unreadable_log_or_state(
+    cluster: Cluster, pattern: str, shard_counts: tuple[int, ...]
+) -> None:
+    voter, *others = voters = cluster.start_voters(shard_counts)
+    keys = StoredKeys(voter, key_count=200)
     kill_nodes(voters)
-    preload_failing_reads(cluster, [voter]).hardlink_to(find_file(voter, "log/*.segment"))
-    for node in others:
+    preload_failing_reads(cluster, [voter]).hardlink_to(find_file(voter, pattern))
+
+    for node in [*others, voter]:
         node.start()
-    try:
-        voter.start()
-    except AssertionError:
-        voter.wait_for_exit()
-        raise
-    cluster.wait_for_primary(voters)
+
+    write_batch(cluster, voters, keys)
+    for node in voters:
+        keys.check_node(node)
+        wait_until_voting(node)
+
+
+@pytest.mark.parametrize("pattern", START_PATTERNS[1:])
+def test_start_a_lone_primary_with_an_unreadable_status_or_state(
+    cluster: Cluster, primary: Node, pattern: str
+) -> None:
+    keys = StoredKeys(primary, key_count=200)
+    primary.kill()
+    preload_failing_reads(cluster, [primary]).hardlink_to(find_file(primary, pattern))
+
+    keys.check_node(cluster.wait_for_primary([primary.start()]))
+
+
+def test_keep_an_unreadable_log_whose_writes_an_old_and_a_lagging_voter_lack(
+    cluster: Cluster,
+) -> None:
+    voter, lagging, old = voters = cluster.start_voters()
+    keys = StoredKeys(voter, key_count=200)
+    image = copy_stopped_directory(old)
+    wait_until_voting(old.start())
+    lagging.kill()
+    for _ in range(20):
+        write_batch(cluster, [voter, old], keys)
+    kill_nodes(voters)
+    lagging.start()
+    old.start(data_dir=image)
+    failure_path = preload_failing_reads(cluster, [voter])
+    failure_path.hardlink_to(find_file(voter, "log/*.segment"))
+
+    assert voter.spawn().wait_for_exit() != 0
+
+    failure_path.unlink()
+    keys.check_node(voter.start())
+
+
+@pytest.mark.parametrize("recovery", ["force", "empty voter"])
+def test_return_to_the_own_files_if_the_primary_is_lost_before_it_sends_a_snapshot(
+    cluster: Cluster, recovery: str
+) -> None:
+    nodes = [cluster.create_node(vector_storage="disk") for _ in range(3)]
+    failure_path = preload_failing_reads(cluster, nodes)
+    proxies = [cluster.create_proxy(node) for node in nodes]
+    for node, proxy in zip(nodes, proxies, strict=True):
+        proxy.refused_service = TRANSFER_SERVICE
+        node.start(advertise=proxy.address, voters=",".join(proxy.address for proxy in proxies))
+    primary, voter, other = voters = cluster.initialize_voters(nodes)
+    keys = StoredKeys(primary, key_count=200)
+    save_checkpoints(voters, keys)
+    fail_stores([voter], lambda: failure_path.hardlink_to(find_file(voter, "checkpoint/*.vectors")))
+    wait_for_log_line(voter, "catching up with the primary")
+    other.kill()
+    primary.kill()
+    shutil.rmtree(primary.data_directory)
+
+    failure_path.unlink()
+
+    if recovery == "force":
+        wait_until(lambda: try_force(voter), "FAILOVER FORCE")
+    else:
+        overwrite_bytes(find_file(other, MANIFEST_PATTERN), 0)
+        for proxy in proxies:
+            proxy.refused_service = None
+        primary.start()
+        other.start()
+    keys.check_node(voter)

@@ -149,9 +149,13 @@ fn is_checkpoint_due(context: &Context, lifecycle: &Lifecycle) -> bool {
     };
     checkpoints.reserve_space(store, &context.log);
     lifecycle.needs_checkpoint(context.get_role() == Role::ReadReplica, || {
-        context
-            .log
-            .has_damage_before(lifecycle.progress.cursor.log_index)
+        // Without its log, the checkpoint of a restored backup would belong to the original cluster.
+        let stored_id =
+            (checkpoints.get_history()).and_then(|(lineage, _)| lineage.get_cluster_id());
+        stored_id.is_some_and(|id| Some(id) != lifecycle.progress.lineage.get_cluster_id())
+            || context
+                .log
+                .has_damage_before(lifecycle.progress.cursor.log_index)
             || checkpoints.is_checkpoint_due(store, &context.log)
     })
 }

@@ -1,5 +1,5 @@
-//! Moves a log with wrong bytes aside. A failed read can be transient, so an unreadable log or state is
-//! moved only once a primary is known to have all that it holds.
+//! Moves a log with wrong bytes aside. A failed read can be transient, so an unreadable file is moved
+//! only if a primary has all that it holds, or if its reads keep failing and its content has a copy.
 //!
 //! Invariant: nothing that was moved aside is deleted or overwritten.
 
@@ -7,10 +7,23 @@ use crate::topology::find_complete_primary;
 use crate::{NodeConfig, NodeError};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use vecgraft_consensus::{
+    ConsensusConfig, StartError, check_state_version, find_log_copy, is_lone_primary,
+    read_cluster_id,
+};
 use vecgraft_disk::{list_file_names, sync_directory};
-use vecgraft_log::{STATUS_FILE_NAME, is_segment_file_name};
-use vecgraft_persistence::Checkpoints;
+use vecgraft_log::{
+    Log, LogError, LogOptions, STATUS_FILE_NAME, is_segment_file_name, read_commit_index,
+};
+use vecgraft_model::NodeAddress;
+use vecgraft_persistence::{Checkpoints, LOG_DIRECTORY};
 use vecgraft_threads::roles;
+
+/// A file whose reads fail for this long counts as damaged.
+const READ_TIMEOUT: Duration = Duration::from_secs(20);
+const READ_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns `path`, or else the first of `path.2`, `path.3` and so on that does not exist.
 fn find_unused_path(path: &Path) -> io::Result<PathBuf> {
@@ -22,27 +35,112 @@ fn find_unused_path(path: &Path) -> io::Result<PathBuf> {
     Ok(candidate)
 }
 
-/// Moves `path` aside after the failed read `error`. Returns `error` if the node may need the file.
-pub(crate) fn move_unreadable_aside(
-    path: &Path,
-    error: NodeError,
-    config: &NodeConfig,
-    checkpoints: Option<&Checkpoints>,
-) -> Result<(), NodeError> {
-    let history = checkpoints.and_then(Checkpoints::get_history);
-    let history = (history.as_ref()).map(|(lineage, cursor)| (lineage, cursor.position));
-    let runtime = roles::REPLICATION.create_blocking_runtime(1)?;
-    match runtime.block_on(find_complete_primary(config, history)) {
-        Some(primary) => {
-            tracing::warn!(primary, ?path, "the primary replaces an unreadable file");
-            Ok(move_aside(path, &error)?)
+/// Reads the consensus state and the log at a start.
+pub(crate) struct FileReader<'a> {
+    pub config: &'a NodeConfig,
+    pub consensus_config: &'a ConsensusConfig,
+    pub checkpoints: Option<&'a Checkpoints>,
+    pub directory: &'a Path,
+    pub log_options: LogOptions,
+}
+
+impl FileReader<'_> {
+    /// Returns once the state can be read, or has been moved aside.
+    pub fn check_state(&self) -> Result<(), NodeError> {
+        let deadline = Instant::now() + READ_TIMEOUT;
+        loop {
+            let (path, source) = match check_state_version(self.directory) {
+                Err(StartError::UnreadableState { path, source }) => (path, source),
+                result => return Ok(result?),
+            };
+            let is_permanent = Instant::now() >= deadline;
+            // The node then takes its role from the log.
+            let is_log_readable =
+                || Log::open(self.get_log_directory(), self.log_options.clone()).is_ok();
+            if self.has_complete_primary()? || (is_permanent && is_log_readable()) {
+                return Ok(move_aside(&path, &source)?);
+            }
+            let error = StartError::UnreadableState { path, source };
+            delay_next_read(error.into(), is_permanent)?;
         }
-        None => Err(error),
+    }
+
+    /// A damaged log is set aside on a node that can fetch its data from others.
+    pub fn open_log(&self) -> Result<Arc<Log>, NodeError> {
+        let (directory, deadline) = (self.get_log_directory(), Instant::now() + READ_TIMEOUT);
+        let open_log = || Log::open(&directory, self.log_options.clone());
+        let may_fetch = || matches!(is_lone_primary(self.consensus_config, None), Ok(false));
+        let error = loop {
+            let (path, error) = match open_log() {
+                Err(error @ LogError::Damaged { .. }) if may_fetch() => break error,
+                Err(ref error @ LogError::Unreadable { ref path, .. }) => {
+                    (path.clone(), error.clone())
+                }
+                result => return Ok(result?),
+            };
+            let is_permanent = Instant::now() >= deadline;
+            // The segments hold all entries.
+            if is_permanent && path.ends_with(STATUS_FILE_NAME) {
+                move_aside(&path, &error)?;
+                return Ok(open_log()?);
+            }
+            if self.has_complete_primary()?
+                || (is_permanent && may_fetch() && self.has_log_copy()?)
+            {
+                break error;
+            }
+            delay_next_read(error.into(), is_permanent)?;
+        };
+        move_aside(&directory, &error)?;
+        Ok(open_log()?)
+    }
+
+    fn get_log_directory(&self) -> PathBuf {
+        self.directory.join(LOG_DIRECTORY)
+    }
+
+    fn has_complete_primary(&self) -> io::Result<bool> {
+        let history = self.checkpoints.and_then(Checkpoints::get_history);
+        let history = (history.as_ref()).map(|(lineage, cursor)| (lineage, cursor.position));
+        let cluster_id = read_cluster_id(self.consensus_config);
+        check_replacement(find_complete_primary(self.config, history, cluster_id))
+    }
+
+    fn has_log_copy(&self) -> io::Result<bool> {
+        check_replacement(async {
+            let commit_index = read_commit_index(&self.get_log_directory())?;
+            find_log_copy(
+                self.consensus_config,
+                self.config.transport.clone(),
+                commit_index,
+            )
+            .await
+        })
     }
 }
 
-/// Appends `.damaged` to the name of `path`, the log directory or the state.
-pub(crate) fn move_aside(path: &Path, error: &dyn std::error::Error) -> io::Result<()> {
+/// Returns whether `search` finds a node.
+fn check_replacement(search: impl Future<Output = Option<NodeAddress>>) -> io::Result<bool> {
+    let address = roles::REPLICATION
+        .create_blocking_runtime(1)?
+        .block_on(search);
+    let report =
+        |address: &_| tracing::warn!(address, "another node has the writes of an unreadable file");
+    Ok(address.inspect(report).is_some())
+}
+
+/// Returns `error` if it `is_permanent`.
+fn delay_next_read(error: NodeError, is_permanent: bool) -> Result<(), NodeError> {
+    if is_permanent {
+        return Err(error);
+    }
+    tracing::warn!(%error, "the read will be repeated");
+    std::thread::sleep(READ_INTERVAL);
+    Ok(())
+}
+
+/// Appends `.damaged` to the name of `path`, the log directory or a file.
+fn move_aside(path: &Path, error: &dyn std::error::Error) -> io::Result<()> {
     let damaged_path = find_unused_path(&path.with_added_extension("damaged"))?;
     tracing::error!(%error, ?damaged_path, "moving the damaged log or state aside");
     match fs_err::rename(path, &damaged_path) {

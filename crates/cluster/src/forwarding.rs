@@ -14,10 +14,14 @@ impl Node {
         self.context.local.get_cursor().position
     }
 
-    /// Returns the history of the store, or else that of the data directory, or an empty one.
+    /// Returns the history of the store, or else that of the data directory, or an empty one. That of a
+    /// restored backup names the original cluster, and counts as empty.
     pub fn copy_history(&self) -> (Lineage, Position) {
         let lifecycle = self.context.local.get_lifecycle();
-        let history = lifecycle.get_local_history();
+        let history = lifecycle.get_local_history().filter(|(lineage, _)| {
+            lifecycle.get_serving_store().is_some()
+                || !(self.context.get_consensus()).is_backup_lineage(lineage.get_cluster_id())
+        });
         history.map_or_else(Default::default, |(lineage, position)| {
             (lineage.clone(), position)
         })

@@ -2,7 +2,7 @@
 
 use crate::applier::run_applier;
 use crate::context::Context;
-use crate::damaged_log::{move_aside, move_unreadable_aside};
+use crate::damaged_log::FileReader;
 use crate::host::NodeHost;
 use crate::local_state::{Event, Lifecycle, LocalState};
 use crate::stream::retain_backlogs;
@@ -20,7 +20,7 @@ use vecgraft_consensus::{
     Consensus, ConsensusConfig, Role, StartError, check_state_version, is_lone_primary, mark_backup,
 };
 use vecgraft_disk::{list_file_names, restrict_new_files_to_owner};
-use vecgraft_log::{FsyncMode, Log, LogError, LogOptions, is_segment_file_name};
+use vecgraft_log::{FsyncMode, LogOptions, is_segment_file_name};
 use vecgraft_persistence::{
     Checkpoints, LOG_DIRECTORY, create_disk_storage, lock_complete_directory,
 };
@@ -43,13 +43,11 @@ impl Node {
                 (temporary.get_path().to_owned(), Some(temporary))
             }
         };
-        let state_result = check_state_version(&directory);
-        let unreadable_state = match &state_result {
-            Err(StartError::UnreadableState { path, .. }) => {
-                Some(path.clone()).zip(state_result.err())
-            }
-            _ => state_result.map(|()| None)?,
-        };
+        // No file of a later release may change.
+        match check_state_version(&directory) {
+            Err(StartError::UnreadableState { .. }) => {}
+            result => result?,
+        }
         if is_unmarked_backup(&directory)? {
             let _lock = lock_complete_directory(&directory)?;
             mark_backup(&directory, None, None)?;
@@ -57,18 +55,19 @@ impl Node {
         // This takes the directory lock, so it comes before any other change.
         let checkpoints = config.data_directory.as_deref().map(Checkpoints::open);
         let checkpoints = checkpoints.transpose()?;
-        if let Some((path, error)) = unreadable_state {
-            move_unreadable_aside(&path, error.into(), &config, checkpoints.as_ref())?;
-        }
-        let log = open_log(
-            &directory.join(LOG_DIRECTORY),
-            &config,
-            checkpoints.as_ref(),
-        )?;
+        let consensus_config = get_consensus_config(&config);
+        let reader = FileReader {
+            config: &config,
+            consensus_config: &consensus_config,
+            checkpoints: checkpoints.as_ref(),
+            directory: &directory,
+            log_options: get_log_options(&directory.join(LOG_DIRECTORY), &config),
+        };
+        reader.check_state()?;
+        let log = reader.open_log()?;
         let initial_bounds = log.get_bounds();
         let has_complete_log = initial_bounds.first_index == 1 && initial_bounds.last_index > 0;
         let checkpoint = checkpoints.as_ref().and_then(Checkpoints::get_latest);
-        let consensus_config = get_consensus_config(&config);
         let is_alone = is_lone_primary(&consensus_config, Some(&log))?;
         let redo_until = checkpoint.map_or(0, |checkpoint| checkpoint.redo_until);
         // Each start appends entries, which would in time pass for the missing ones.
@@ -165,12 +164,7 @@ fn is_unmarked_backup(directory: &Path) -> io::Result<bool> {
     Ok(names.iter().any(|name| is_segment_file_name(name)) && !directory.join("lock").exists())
 }
 
-/// Opens the log. A damaged log is set aside on a node that can fetch its data from others.
-fn open_log(
-    directory: &Path,
-    config: &NodeConfig,
-    checkpoints: Option<&Checkpoints>,
-) -> Result<Arc<Log>, NodeError> {
+fn get_log_options(directory: &Path, config: &NodeConfig) -> LogOptions {
     let mut options = LogOptions::default();
     if vecgraft_disk::is_on_tmpfs(directory) {
         // The unsynced entries must fit the memory that the files leave.
@@ -182,22 +176,7 @@ fn open_log(
         options.segment_bytes =
             (retention_bytes / 4).clamp(MIN_SEGMENT_BYTES, options.segment_bytes);
     }
-    match Log::open(directory, options.clone()) {
-        Err(error @ LogError::Damaged { .. })
-            if matches!(
-                is_lone_primary(&get_consensus_config(config), None),
-                Ok(false)
-            ) =>
-        {
-            move_aside(directory, &error)?;
-            Ok(Log::open(directory, options)?)
-        }
-        Err(error @ LogError::Unreadable { .. }) => {
-            move_unreadable_aside(directory, error.into(), config, checkpoints)?;
-            Ok(Log::open(directory, options)?)
-        }
-        result => Ok(result?),
-    }
+    options
 }
 
 /// Tells the lifecycle and the log of each role.

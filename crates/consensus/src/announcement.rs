@@ -132,7 +132,8 @@ impl Announcer {
                 addresses = vec![addresses.swap_remove(round % addresses.len())];
             }
             let probe_address = async |address: String| {
-                let result = call_any_node(&self.context, &address, || Request::Probe(None)).await;
+                let result =
+                    call_any_node(&*self.context.network, &address, || Request::Probe(None)).await;
                 if let Ok(Response::State(peer)) = result {
                     self.handle_other_node(&own, &peer).await;
                 }

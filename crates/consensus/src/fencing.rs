@@ -115,13 +115,18 @@ impl Supervisor {
         if !was_followed && !is_successor && !claimant.knows_force_after(&own) {
             return Ok(());
         }
+        // This log has all that the claimant has committed.
+        if compare_log(&context, &own, claimant).await? == LogRelation::Continuable {
+            return Ok(());
+        }
         self.fence_node(&own, claimant).await?;
         context.publish_status();
         // Followers that miss this have no quorum, or elect a leader that is claimed in turn.
         let followers = (own.voters.iter()).filter(|address| **address != own.address);
         let leader_id = own.session.map(|session| session.id);
         let create_claim = || Request::Claim(claimant.clone().into(), leader_id);
-        let calls = followers.map(|address| call_any_node(&context, address, create_claim));
+        let calls =
+            followers.map(|address| call_any_node(&*context.network, address, create_claim));
         join_all(calls).await;
         Ok(())
     }
@@ -132,7 +137,7 @@ impl Supervisor {
             "the claimant shows that this node has an old or empty disk; it stops serving"
         );
         self.stop_session().await;
-        let update = self.context.update_durable_state(|state| {
+        let update = self.context.leave_history(|state| {
             (state.is_voter, state.is_fenced) = (false, true);
             state.announced_voters = &claimant.voters - &own.voters;
             state.witnessed_cluster_id = None;

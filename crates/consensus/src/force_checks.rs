@@ -1,12 +1,14 @@
 //! Decides from the other nodes whether `FAILOVER FORCE` may proceed.
 //!
 //! Invariants: a force is visible to others before it surveys them, so of two simultaneous forces that
-//! reach each other at most one proceeds. A refusal or an accepted connection shows that a node exists.
+//! reach each other or a common node, at most one proceeds. A refusal or an accepted connection shows
+//! that a node exists.
 
 use crate::context::Context;
 use crate::error::OperatorError;
 use crate::fork::describe_fork;
 use crate::formation_rules::has_running_quorum;
+use crate::hung_nodes::{find_unforced_voter, has_seen_all_surveys};
 use crate::log_comparison::OtherWrites;
 use crate::message::Inspection;
 use crate::peer_state::PeerState;
@@ -31,18 +33,16 @@ pub async fn survey_before_force(
         let own = inspect_node(context).await?;
         let mut survey = Survey::default();
         survey.inspect_nodes(context, &own, true).await;
-        // The other of two voters has acknowledged no write without this running session.
-        if own.state.voters.len() == 2
-            && own.state.voter_sets.len() == 1
-            && own.state.counts_as_voter(&own.state)
-        {
-            survey.silent_addresses = &survey.silent_addresses - &own.state.voters;
+        if let Some(address) = find_unforced_voter(context) {
+            survey.silent_addresses.remove(&address);
         }
         let states: Vec<_> = (survey.nodes.iter().chain([&own]).map(|node| &node.state)).collect();
         check_primary_absence(&states)?;
+        let indirect_nodes = survey.inspect_indirectly(context, &own.state).await;
         let may_wait = Instant::now() < deadline;
         let get_rank = |node: &PeerState| (node.get_log_rank(), node.address.clone());
-        let contenders = survey.nodes.iter().filter(|node| node.is_force_pending);
+        let contenders =
+            (survey.nodes.iter().chain(&indirect_nodes)).filter(|node| node.is_force_pending);
         match contenders.map(|node| get_rank(&node.state)).max() {
             // It withdraws unless its survey has missed this force.
             Some(rank) if may_wait && rank < get_rank(&own.state) => {}
@@ -54,7 +54,7 @@ pub async fn survey_before_force(
                 && may_wait
                 && !survey.silent_addresses.is_empty() => {}
             None => {
-                let result = check_failures(context, &survey, &states);
+                let result = check_failures(context, &own, &survey, &indirect_nodes);
                 return Ok((own.state, survey.nodes, result));
             }
         }
@@ -82,17 +82,35 @@ fn check_primary_absence(nodes: &[&PeerState]) -> Result<(), OperatorError> {
     }
 }
 
-/// Fails for a node that has refused, and for a silent voter. A silent read replica holds no write that
-/// a client was promised there, so it counts as down after `ANSWER_TIMEOUT`.
-fn check_failures(context: &Context, survey: &Survey, nodes: &[&PeerState]) -> Result<(), String> {
-    let is_voter = |address: &&String| {
-        context.config.voters.contains(address)
-            || (nodes.iter()).any(|node| node.list_related_voters().contains(*address))
+/// Fails for a node that runs, and whose log cannot be compared with that of `own`. A silent read replica
+/// holds no write that a client was promised there unless it was forced, and otherwise counts as down.
+fn check_failures(
+    context: &Context,
+    own: &Inspection,
+    survey: &Survey,
+    indirect_nodes: &[Inspection],
+) -> Result<(), String> {
+    let may_have_led = |address: &&String| {
+        let names_address = |node: &Inspection| {
+            node.state.list_related_voters().contains(*address)
+                || (node.primary_candidates.iter()).any(|addresses| addresses.contains(*address))
+        };
+        !has_seen_all_surveys(context)
+            || context.config.voters.contains(address)
+            || survey.nodes.iter().chain([own]).any(names_address)
     };
-    let silent_voters = (survey.silent_addresses.iter().filter(is_voter))
+    let own = &own.state;
+    let may_have_writes = |node: &&Inspection| {
+        let is_later =
+            node.state.get_log_rank() > own.get_log_rank() || own.is_sibling(&node.state);
+        node.state.is_leading() || (node.may_be_forced && is_later)
+    };
+    let indirect_nodes = (indirect_nodes.iter().filter(may_have_writes))
+        .map(|node| (&node.state.address, "only other nodes reach it"));
+    let silent_nodes = (survey.silent_addresses.iter().filter(may_have_led))
         .map(|address| (address, "it accepts connections, but does not answer"));
     let refusals = (survey.refusals.iter()).map(|(address, reason)| (address, reason.as_str()));
-    refusals.chain(silent_voters).next().map_or(Ok(()), |(address, reason)| {
+    refusals.chain(indirect_nodes).chain(silent_nodes).next().map_or(Ok(()), |(address, reason)| {
         Err(format!(
             "{address} may have client writes that this node lacks, and cannot be compared with it ({reason}); repair or stop that node, or send FAILOVER FORCE DISCARD"
         ))

@@ -140,8 +140,7 @@ impl Supervisor {
     ) -> Result<ForcedHistory, OperatorError> {
         let context = self.context.clone();
         sleep_until(self.started_at + DISCOVERY_TIME).await;
-        // An incomplete force of an earlier process may be waiting like any old disk.
-        if context.is_force_pending() && (self.has_forced || context.get_session().is_some()) {
+        if context.is_force_running() {
             let address = context.config.address.clone();
             return Err(OperatorError::PrimaryIsReachable { address });
         }
@@ -238,7 +237,7 @@ impl Supervisor {
         );
         self.context.volatile.lock().forced_position = skipped_positions.end;
         ancestry.record_skipped_positions(skipped_positions);
-        self.has_forced = true;
+        self.context.volatile.lock().has_forced = true;
         let log = &self.context.log;
         let suspends_commits = has_uncommitted_record(log).await?;
         let update = self.context.update_durable_state(|state| {
@@ -293,7 +292,7 @@ impl Supervisor {
             is_earlier_force_pending = previous_state.pending_force.is_some();
             (context.update_durable_state(|state| *state = *previous_state)).await?;
         }
-        self.has_forced = false;
+        context.volatile.lock().has_forced = false;
         (context.log.is_commit_suspended).store(false, Ordering::SeqCst);
         context.set_force_pending(is_earlier_force_pending);
         Ok(())

@@ -10,6 +10,7 @@ use vecgraft_model::NodeAddress;
 pub type CallResult = Result<Response, String>;
 
 /// What answers at an address, as far as a handshake shows.
+#[derive(PartialEq)]
 pub enum Presence {
     /// No host, no process, or one that certainly belongs to another cluster.
     Absent,

@@ -13,9 +13,8 @@ use futures_util::future::join_all;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
+use vecgraft_transport::MAX_ROUND_TRIP;
 
-/// As long as one step of a handshake may take.
-const MAX_ROUND_TRIP: Duration = Duration::from_secs(3);
 /// The first ping may include a handshake, and another a pause of either process.
 const SAMPLE_COUNT: usize = 3;
 

@@ -3,10 +3,11 @@
 use crate::addresses::Addresses;
 use crate::context::{Context, PROBE_TIMEOUT};
 use crate::message::{Inspection, Request, Response};
-use crate::network::{CallResult, Presence, describe_failure};
+use crate::network::{CallResult, Network, Presence, describe_failure};
 use crate::peer_state::PeerState;
 use crate::raft_clock::scale_call_timeout;
 use futures_util::StreamExt;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use std::collections::BTreeMap;
 use std::io;
@@ -15,6 +16,9 @@ use vecgraft_model::NodeAddress;
 
 /// A node without a primary polls each of its seeds and voters twice in this time, which makes it known.
 pub const DISCOVERY_TIME: Duration = Duration::from_millis(250);
+
+/// Exceeds the time in which another node connects to a third and gets its answer.
+const INDIRECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub fn has_complete_copy(context: &Context) -> bool {
     let host = context.host.get_state();
@@ -31,14 +35,17 @@ pub fn may_be_forced(context: &Context, own: &PeerState) -> bool {
 pub async fn inspect_node(context: &Context) -> io::Result<Inspection> {
     // In this order, a force that ends meanwhile shows as a leader.
     let is_forcing = context.volatile.lock().is_forcing;
-    let is_force_pending = is_forcing || context.is_force_pending();
+    let is_force_pending = is_forcing || context.is_force_running();
     let state = context.read_peer_state().await?;
     let mut addresses = state.list_related_voters();
     addresses.extend(context.config.seed_addresses.iter().cloned());
     addresses.extend(context.config.voters.iter().cloned());
     addresses.extend(context.volatile.lock().known_nodes.iter().cloned());
+    let mut primary_candidates = &state.voters | &state.announced_voters;
+    primary_candidates.extend(context.volatile.lock().forcing_nodes.iter().cloned());
     Ok(Inspection {
         addresses,
+        primary_candidates: Some(primary_candidates),
         position: context.host.get_state().max_position,
         may_be_forced: may_be_forced(context, &state),
         is_force_pending,
@@ -48,20 +55,33 @@ pub async fn inspect_node(context: &Context) -> io::Result<Inspection> {
 
 /// Calls over a new connection. `address` may be an alias, as those in `--replica-of` can be.
 pub async fn call_any_node(
-    context: &Context,
+    network: &dyn Network,
     address: &str,
     create_request: impl Fn() -> Request,
 ) -> CallResult {
     let call_address = async |address: &str| {
-        let channel = context.network.open_channel(address);
+        let channel = network.open_channel(address);
         let timeout = scale_call_timeout(PROBE_TIMEOUT);
         channel.call(create_request(), timeout).await
     };
     let result = call_address(address).await;
-    match context.network.find_advertised_address(address) {
+    match network.find_advertised_address(address) {
         Some(advertised) if result.is_err() => call_address(&advertised).await,
         _ => result,
     }
+}
+
+pub async fn inspect_address(
+    network: &dyn Network,
+    address: &str,
+    sender: Option<NodeAddress>,
+) -> CallResult {
+    let create_request = || Request::Inspect {
+        sender: sender.clone(),
+        coordinator: None,
+        target: None,
+    };
+    call_any_node(network, address, create_request).await
 }
 
 /// The other nodes of this cluster, of all addresses that this node or any of them knows of.
@@ -83,11 +103,8 @@ impl Survey {
         own: &Inspection,
         probes_presence: bool,
     ) {
-        let create_request = || Request::Inspect {
-            sender: probes_presence.then(|| own.state.address.clone()),
-            coordinator: None,
-        };
-        let inspect_address = async |address: NodeAddress| {
+        let sender = probes_presence.then(|| own.state.address.clone());
+        let survey_address = async |address: NodeAddress| {
             let presence = match probes_presence {
                 true => context.network.probe_presence(&address).await,
                 false => Presence::Responsive,
@@ -97,7 +114,7 @@ impl Survey {
                 Presence::Silent => Some(Err(String::new())),
                 Presence::Refusing(reason) => Some(Ok(Response::Refused(reason))),
                 Presence::Responsive => {
-                    Some(call_any_node(context, &address, create_request).await)
+                    Some(inspect_address(&*context.network, &address, sender.clone()).await)
                 }
             };
             (address, result)
@@ -106,7 +123,7 @@ impl Survey {
         let (mut new_addresses, mut calls) = (own.addresses.clone(), FuturesUnordered::new());
         loop {
             let addresses = &new_addresses - &asked_addresses;
-            calls.extend(addresses.into_iter().map(inspect_address));
+            calls.extend(addresses.into_iter().map(survey_address));
             asked_addresses.append(&mut new_addresses);
             match calls.next().await {
                 None => return,
@@ -125,5 +142,35 @@ impl Survey {
                 }
             }
         }
+    }
+
+    /// Asks the nodes that have answered to inspect their `primary_candidates` that have not.
+    pub async fn inspect_indirectly(&self, context: &Context, own: &PeerState) -> Vec<Inspection> {
+        let is_unknown = |address: &&NodeAddress| {
+            **address != own.address
+                && (self.nodes.iter()).all(|node| node.state.address != **address)
+        };
+        let calls = self.nodes.iter().flat_map(|node| {
+            let targets = node.primary_candidates.iter().flatten().filter(is_unknown);
+            targets.map(|target| {
+                let request = Request::Inspect {
+                    sender: Some(own.address.clone()),
+                    coordinator: None,
+                    target: Some(target.clone()),
+                };
+                let channel = context.network.open_channel(&node.state.address);
+                let timeout = scale_call_timeout(INDIRECT_TIMEOUT);
+                async move { channel.call(request, timeout).await }
+            })
+        });
+        let results = join_all(calls.collect::<Vec<_>>()).await.into_iter();
+        let nodes = results.filter_map(|result| match result {
+            Ok(Response::Inspection(node)) => Some(*node),
+            _ => None,
+        });
+        let is_other_node = |node: &PeerState| {
+            is_unknown(&&node.address) && !node.conflicts_with(own.history) && !node.is_backup
+        };
+        nodes.filter(|node| is_other_node(&node.state)).collect()
     }
 }

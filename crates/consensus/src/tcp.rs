@@ -23,7 +23,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use vecgraft_model::NodeAddress;
 use vecgraft_transport::{
-    HasAttachments, IncomingPeer, PeerReader, PeerWriter, Service, Transport, TransportError,
+    HasAttachments, IncomingPeer, PeerConnection, Service, Transport, TransportError,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -135,6 +135,8 @@ async fn run_channel(network: TcpNetwork, address: String, mut calls: mpsc::Rece
             Request::Ping => scale_call_timeout(CONNECT_TIMEOUT).max(2 * first_call.timeout),
             _ => scale_call_timeout(CONNECT_TIMEOUT),
         };
+        // With TLS a handshake has five round trips.
+        let connect_timeout = connect_timeout + 3 * network.transport.get_delay(&address);
         let connection = network.transport.connect(&address, Service::Consensus);
         let result = timeout(connect_timeout, connection).await;
         let advertised_addresses = &network.advertised_addresses;
@@ -146,8 +148,7 @@ async fn run_channel(network: TcpNetwork, address: String, mut calls: mpsc::Rece
         };
         match result {
             Ok(Ok(connection)) => {
-                let (reader, writer) = connection.split();
-                if let Err(error) = exchange_calls(reader, writer, first_call, &mut calls).await {
+                if let Err(error) = exchange_calls(connection, first_call, &mut calls).await {
                     tracing::debug!(address, %error, "consensus connection failed");
                 }
             }
@@ -164,11 +165,13 @@ async fn run_channel(network: TcpNetwork, address: String, mut calls: mpsc::Rece
 }
 
 async fn exchange_calls(
-    mut reader: PeerReader,
-    mut writer: PeerWriter,
+    connection: PeerConnection,
     first_call: Call,
     calls: &mut mpsc::Receiver<Call>,
 ) -> io::Result<()> {
+    // The timeouts of the first calls do not know the distance yet.
+    let round_trip = connection.get_round_trip();
+    let (mut reader, mut writer) = connection.split();
     let (sent_calls, mut unanswered_calls) =
         mpsc::channel::<(Duration, oneshot::Sender<CallResult>)>(MAX_QUEUED_CALL_COUNT);
     let sending = async move {
@@ -199,7 +202,7 @@ async fn exchange_calls(
             let Some((duration, reply)) = next_call else {
                 return Ok(());
             };
-            match timeout(duration, message)
+            match timeout(duration + round_trip, message)
                 .await?
                 .map_err(io::Error::other)?
             {

@@ -32,7 +32,7 @@ impl Supervisor {
         peers: &[PeerState],
     ) -> Result<(), String> {
         let context = &self.context;
-        if own.is_restored || (self.has_forced && context.is_force_pending()) {
+        if own.is_restored || (context.volatile.lock().has_forced && context.is_force_pending()) {
             return Ok(());
         }
         if let Some((time, reason)) = &self.veto
@@ -45,6 +45,7 @@ impl Supervisor {
             let request = Request::Inspect {
                 sender: None,
                 coordinator: Some(own.clone().into()),
+                target: None,
             };
             match (context.call_peer(&peer.address, request, PARTICIPANT_TIMEOUT)).await {
                 Ok(Response::Inspection(_)) => Ok(()),

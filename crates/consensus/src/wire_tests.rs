@@ -155,6 +155,7 @@ fn keep_the_requests_of_version_4() {
             Request::Inspect {
                 sender: None,
                 coordinator: None,
+                target: None,
             },
         ),
         (
@@ -209,6 +210,7 @@ fn keep_the_responses_of_version_4() {
         position: Position(5),
         may_be_forced: true,
         is_force_pending: false,
+        primary_candidates: None,
     };
     for (name, response) in [
         (

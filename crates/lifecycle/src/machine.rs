@@ -64,6 +64,8 @@ pub struct Lifecycle<Store> {
     pub(crate) may_replay_log: bool,
     /// The store that is being dropped is loaded again from the data directory.
     pub needs_reload: bool,
+    /// The follower may have discarded the files since the last store was loaded.
+    is_snapshot_promised: bool,
     /// The checkpoint is kept until a store that does not depend on it has been verified.
     has_unusable_checkpoint: bool,
     /// Consecutive remote stores whose graph failed its verification.
@@ -95,6 +97,7 @@ impl<Store> Lifecycle<Store> {
             own_confirmed_index: None,
             may_replay_log,
             needs_reload: false,
+            is_snapshot_promised: false,
             has_unusable_checkpoint: false,
             rejected_remote_graph_count: 0,
             has_served: false,
@@ -126,9 +129,15 @@ impl<Store> Lifecycle<Store> {
             (Event::DonorsScrubbed, _) => self.is_snapshot_rejected = false,
             (Event::SnapshotPromised, _) => {
                 (self.may_replay_log, self.needs_reload) = (false, false);
+                self.is_snapshot_promised = true;
                 // A reload may have begun since the follower examined the store.
                 if self.store.is_some() || self.state == State::Restoring {
                     self.drop_store(None);
+                }
+            }
+            (Event::SnapshotUnavailable, state) => {
+                if state == State::Empty && self.has_data_directory && !self.is_snapshot_promised {
+                    self.state = State::Restoring;
                 }
             }
             (Event::StoredHistoryChanged(history), _) => self.stored_history = history,
@@ -150,7 +159,7 @@ impl<Store> Lifecycle<Store> {
             (Event::Loaded(store, progress, origin, redo_until), state) => {
                 assert!(self.store.is_none(), "a store was loaded in {state:?}");
                 (self.store, self.progress, self.damage) = (Some(store), progress, None);
-                self.stored_history = None;
+                (self.stored_history, self.is_snapshot_promised) = (None, false);
                 (self.sync_mode, self.is_recoverable) = (origin, origin != SyncMode::Graph);
                 self.has_unusable_checkpoint = state == State::ReplayingLog;
                 self.state = match origin {

@@ -53,6 +53,8 @@ pub enum Event<Store> {
     DonorsScrubbed,
     /// A donor has promised a snapshot, which replaces the store.
     SnapshotPromised,
+    /// The files were given up for a failure that may pass, and no primary is left to replace them.
+    SnapshotUnavailable,
     /// A stream of the leadership with this nonce continues the log. `None` once the log is
     /// no longer followed.
     StreamAccepted(Option<u64>),

@@ -130,6 +130,19 @@ fn abandon_a_reload_for_a_snapshot_that_is_promised_meanwhile() {
 }
 
 #[test]
+fn return_to_the_files_without_a_primary_unless_a_snapshot_was_promised() {
+    for (is_promised, expected_state) in [(false, State::Restoring), (true, State::Empty)] {
+        let mut node = Fixture::start_serving(SyncMode::Resume, 20);
+        node.send_event(Event::DataDamaged("EIO".into()));
+        node.send_event(Event::Dropped);
+        if is_promised {
+            node.send_event(Event::SnapshotPromised);
+        }
+        assert_eq!(node.send_event(Event::SnapshotUnavailable), expected_state);
+    }
+}
+
+#[test]
 fn redo_and_verify_a_snapshot_before_serving() {
     let mut node = Fixture::new(false);
     let redoing = State::Redoing { redo_until: 20 };

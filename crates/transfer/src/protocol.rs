@@ -26,7 +26,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::task::AbortOnDropHandle;
 use vecgraft_model::NodeAddress;
 use vecgraft_store::{ChunkId, KeyRank, LargeDocument, Manifest, PartBounds};
-use vecgraft_transport::{PeerConnection, TransportError};
+use vecgraft_transport::{DecodeMessage, PeerConnection, TransportError};
 
 /// A receiver abandons a connection on which no byte has arrived for this long.
 pub const RECEIVE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -225,10 +225,18 @@ pub async fn receive_after_heartbeats<Reply: for<'body> Decode<'body, ()>>(
     connection: &mut PeerConnection,
 ) -> Result<Reply, TransferError> {
     loop {
-        if let Some(reply) = connection.receive_unless_idle(RECEIVE_TIMEOUT).await? {
+        if let Some(reply) = receive_reply(connection).await? {
             return Ok(reply);
         }
     }
+}
+
+/// Receives a message that can be a round trip away.
+pub async fn receive_reply<Reply: DecodeMessage>(
+    connection: &mut PeerConnection,
+) -> Result<Reply, TransportError> {
+    let idle_timeout = RECEIVE_TIMEOUT + connection.get_round_trip();
+    connection.receive_unless_idle(idle_timeout).await
 }
 
 /// Names what a transfer of `manifest` moves, for log messages.

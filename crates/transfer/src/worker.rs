@@ -11,7 +11,7 @@ use crate::packing::{is_packable, unpack_chunk};
 use crate::planning::{SourceIndex, SourceRole};
 use crate::protocol::{
     ChunkHeader, ChunkReply, ChunkRequest, Hello, PartRequest, Payload, RECEIVE_TIMEOUT, ReadReply,
-    receive_chunk_bytes,
+    receive_chunk_bytes, receive_reply,
 };
 use crate::receive_window::ReceiveWindow;
 use std::collections::VecDeque;
@@ -76,7 +76,7 @@ impl<'a> Worker<'a> {
         };
         connection.send_unless_idle(&hello, RECEIVE_TIMEOUT).await?;
         let grant = loop {
-            match connection.receive_unless_idle(RECEIVE_TIMEOUT).await? {
+            match receive_reply(&mut connection).await? {
                 ReadReply::Peers(peers) => {
                     member.sources.lock().add_members(&peers, Instant::now())
                 }
@@ -184,7 +184,7 @@ impl<'a> Worker<'a> {
     }
 
     async fn receive_header(&mut self) -> Result<Option<ChunkHeader>, TransferError> {
-        let reply: ChunkReply = self.connection.receive_unless_idle(RECEIVE_TIMEOUT).await?;
+        let reply: ChunkReply = receive_reply(&mut self.connection).await?;
         let mut schedule = self.member.schedule.lock();
         schedule.add_announcement(self.source_index, self.role, &reply.announced_indexes);
         Ok(reply.chunk?)

@@ -18,6 +18,7 @@
 
 use crate::cluster_name::check_cluster_name;
 use crate::connection::Socket;
+use crate::distant_peers::{DistantPeers, MAX_ROUND_TRIP};
 use crate::handshake_limit::{HandshakeLimit, HandshakePermit};
 use crate::secrets::Proof;
 use crate::tls::describe_handshake_error;
@@ -37,13 +38,17 @@ use vecgraft_model::ClusterVersion;
 
 /// First byte of a connection from another node. No RESP or TLS client starts with it.
 pub const PEER_MARKER: u8 = 0;
-/// For each round trip of a handshake. A retransmitted SYN takes 1 s.
+/// For each step of a handshake, beyond the delay that the distance explains. A retransmitted SYN
+/// takes 1 s.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Accepted connections that are not authenticated yet. Each can hold a thread and five file
 /// descriptors, and together they must not take those that the log needs.
 const MAX_HANDSHAKE_COUNT: usize = 256;
 /// Of TCP probes, which close an idle connection to a host that is gone.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// As long as the nine probes take. Unacknowledged bytes suspend them, and Linux would retransmit those
+/// for 15 minutes.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(50);
 /// 128 random bits do not repeat, so a proof cannot be replayed.
 const NONCE_BYTES: usize = 16;
 
@@ -152,6 +157,7 @@ pub struct Transport {
     advertised_address: Option<String>,
     handshake_limit: HandshakeLimit,
     versions: PeerVersions,
+    distant_peers: DistantPeers,
 }
 
 impl Transport {
@@ -167,6 +173,7 @@ impl Transport {
             advertised_address: None,
             handshake_limit: HandshakeLimit::new(MAX_HANDSHAKE_COUNT),
             versions: PeerVersions::new(ClusterVersion::get_latest()),
+            distant_peers: DistantPeers::default(),
         }
     }
 
@@ -222,21 +229,27 @@ impl Transport {
         Ok(self.dial_node(address, service).await?.0)
     }
 
+    /// Returns the two round trips in which `address` first answers a dial, or zero for a close node.
+    pub fn get_delay(&self, address: &str) -> Duration {
+        self.distant_peers.get_delay(address)
+    }
+
     /// Returns the connection and the address that the acceptor advertises.
     async fn dial_node(
         &self,
         address: &str,
         service: Service,
     ) -> Result<(PeerConnection, Option<String>), TransportError> {
-        let mut socket = limit_handshake(async { Ok(TcpStream::connect(address).await?) }).await?;
-        let preamble_time = Instant::now();
-        let preambles = limit_handshake(async {
-            let own_preamble = self.start_connection(&mut socket, service).await?;
-            Ok([own_preamble, Preamble::read_from(&mut socket).await?])
-        })
-        .await?;
-        let version = preambles[0].negotiate_version(preambles[1])?;
-        let preamble_duration = preamble_time.elapsed();
+        let (dial_time, own_preamble) = (Instant::now(), self.create_preamble(service));
+        let mut opening = Box::pin(open_socket(address.to_owned(), own_preamble));
+        let result = limit_handshake(self.get_delay(address), &mut opening).await;
+        if let Err(TransportError::HandshakeTimeout { .. }) = result {
+            let answer = async { opening.await.is_ok() };
+            (self.distant_peers).await_late_answer(address, dial_time.into(), answer);
+        }
+        let (socket, peer_preamble, preamble_duration) = result?;
+        let (preambles, delay) = ([own_preamble, peer_preamble], dial_time.elapsed());
+        let version = own_preamble.negotiate_version(peer_preamble)?;
         let socket = match &self.tls {
             None => Either::Left(socket),
             Some(tls) => {
@@ -244,14 +257,15 @@ impl Transport {
                 let name = ServerName::try_from(host).map_err(io::Error::other)?;
                 let stream = tls.get_connector().connect(name, socket);
                 let stream = async { stream.await.map_err(describe_handshake_error) };
-                Either::Right(Box::new(limit_handshake(stream).await?.into()))
+                Either::Right(Box::new(limit_handshake(delay, stream).await?.into()))
             }
         };
-        self.limit_authentication(async {
+        limit_handshake(delay, async {
             let proof_time = Instant::now();
             let mut connection = self.exchange_proofs(socket, preambles, true).await?;
             connection.version = version;
             connection.round_trip = preamble_duration.min(proof_time.elapsed());
+            (self.distant_peers).record_round_trip(address, connection.round_trip);
             connection.send(&self.create_hello()).await?;
             let hello: Hello = connection.receive().await?;
             check_cluster_name(self.get_cluster_name(), hello.cluster_name.as_deref())?;
@@ -267,7 +281,7 @@ impl Transport {
         &self,
         socket: std::net::TcpStream,
     ) -> Result<IncomingPeer, TransportError> {
-        limit_handshake(async {
+        limit_handshake(Duration::ZERO, async {
             let permit = (self.handshake_limit.admit_host(socket.peer_addr()?.ip())).await?;
             socket.set_nonblocking(true)?;
             let mut socket = TcpStream::from_std(socket)?;
@@ -286,7 +300,8 @@ impl Transport {
         let peer_host = peer.socket.peer_addr()?.ip();
         let start_encryption = async {
             let mut socket = TcpStream::from_std(peer.socket)?;
-            let own_preamble = (self.start_connection(&mut socket, peer.preamble.service)).await?;
+            let own_preamble = self.create_preamble(peer.preamble.service);
+            start_connection(&mut socket, own_preamble).await?;
             let version = own_preamble.negotiate_version(peer.preamble)?;
             let socket = match &self.tls {
                 None => Either::Left(socket),
@@ -303,13 +318,14 @@ impl Transport {
             connection.send(&self.create_hello()).await?;
             Ok(connection)
         };
+        // An acceptor cannot know the distance. TLS takes two round trips.
         let handshake = async {
-            let encrypted = self.limit_authentication(start_encryption).await?;
-            limit_handshake(authenticate(encrypted)).await
+            let encrypted = limit_handshake(2 * MAX_ROUND_TRIP, start_encryption).await?;
+            limit_handshake(MAX_ROUND_TRIP, authenticate(encrypted)).await
         };
         let mut connection = peer.permit.run_unless_evicted(handshake).await?;
         drop(peer.permit);
-        let hello: Hello = limit_handshake(connection.receive()).await?;
+        let hello: Hello = limit_handshake(MAX_ROUND_TRIP, connection.receive()).await?;
         check_cluster_name(self.get_cluster_name(), hello.cluster_name.as_deref())?;
         let name = (hello.advertised_address).unwrap_or_else(|| format!("a router on {peer_host}"));
         self.register_if_outdated(&mut connection, name, true);
@@ -327,32 +343,12 @@ impl Transport {
         });
     }
 
-    /// With TLS, `step` has two round trips.
-    async fn limit_authentication<Output>(
-        &self,
-        step: impl Future<Output = Result<Output, TransportError>>,
-    ) -> Result<Output, TransportError> {
-        limit_round_trips(1 + u32::from(self.tls.is_some()), step).await
-    }
-
-    /// Returns the preamble that it has sent.
-    async fn start_connection(
-        &self,
-        socket: &mut TcpStream,
-        service: Service,
-    ) -> io::Result<Preamble> {
-        socket.set_nodelay(true)?;
-        let keepalive = TcpKeepalive::new()
-            .with_time(KEEPALIVE_INTERVAL)
-            .with_interval(KEEPALIVE_INTERVAL);
-        SockRef::from(&*socket).set_tcp_keepalive(&keepalive)?;
-        let preamble = Preamble {
+    fn create_preamble(&self, service: Service) -> Preamble {
+        Preamble {
             versions: self.versions.get_range(),
             service,
             uses_tls: self.tls.is_some(),
-        };
-        socket.write_all(&preamble.encode_preamble()).await?;
-        Ok(preamble)
+        }
     }
 
     fn create_hello(&self) -> Hello {
@@ -410,6 +406,28 @@ impl Transport {
     }
 }
 
+/// Returns the socket, the acceptor's preamble, and the time that their exchange took.
+async fn open_socket(
+    address: String,
+    own_preamble: Preamble,
+) -> Result<(TcpStream, Preamble, Duration), TransportError> {
+    let mut socket = TcpStream::connect(address).await?;
+    let send_time = Instant::now();
+    start_connection(&mut socket, own_preamble).await?;
+    let peer_preamble = Preamble::read_from(&mut socket).await?;
+    Ok((socket, peer_preamble, send_time.elapsed()))
+}
+
+async fn start_connection(socket: &mut TcpStream, preamble: Preamble) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new()
+        .with_time(KEEPALIVE_INTERVAL)
+        .with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(&*socket).set_tcp_keepalive(&keepalive)?;
+    SockRef::from(&*socket).set_tcp_user_timeout(Some(ACKNOWLEDGEMENT_TIMEOUT))?;
+    socket.write_all(&preamble.encode_preamble()).await
+}
+
 async fn write_and_flush(socket: &mut Socket, bytes: &[u8]) -> io::Result<()> {
     socket.write_all(bytes).await?;
     socket.flush().await
@@ -422,16 +440,10 @@ pub fn split_address(address: &str) -> (&str, &str) {
 }
 
 async fn limit_handshake<Output>(
+    delay: Duration,
     handshake: impl Future<Output = Result<Output, TransportError>>,
 ) -> Result<Output, TransportError> {
-    limit_round_trips(1, handshake).await
-}
-
-async fn limit_round_trips<Output>(
-    round_trip_count: u32,
-    handshake: impl Future<Output = Result<Output, TransportError>>,
-) -> Result<Output, TransportError> {
-    let timeout = round_trip_count * HANDSHAKE_TIMEOUT;
+    let timeout = HANDSHAKE_TIMEOUT + delay;
     let timeout_ms = timeout.as_millis();
     tokio::time::timeout(timeout, handshake)
         .await
@@ -467,6 +479,15 @@ mod tests {
         let (dialer, acceptor) = connect_pair([Some(b"secret"), Some(b"secret")]).await;
         dialer.unwrap().send(&7_u64).await.unwrap();
         assert_eq!(acceptor.unwrap().receive::<u64>().await.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn limit_retransmissions_to_a_lost_host_on_both_sides() {
+        let (dialer, acceptor) = connect_pair([None, None]).await;
+        for connection in [dialer.unwrap(), acceptor.unwrap()] {
+            let timeout = connection.get_socket().tcp_user_timeout().unwrap();
+            assert_eq!(timeout, Some(ACKNOWLEDGEMENT_TIMEOUT));
+        }
     }
 
     #[test]
@@ -566,9 +587,9 @@ mod tests {
         let mut connections = Vec::new();
         for _ in 0..3 {
             let mut silent_socket = TcpStream::connect(&address).await.unwrap();
-            (transport
-                .start_connection(&mut silent_socket, Service::Stream)
-                .await)
+            let preamble = transport.create_preamble(Service::Stream);
+            start_connection(&mut silent_socket, preamble)
+                .await
                 .unwrap();
             let silent_peer = accept_socket().await.unwrap();
             let (silent_result, dialer, acceptor) = tokio::join!(

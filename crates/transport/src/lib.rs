@@ -5,6 +5,7 @@
 mod attachment;
 mod cluster_name;
 mod connection;
+mod distant_peers;
 mod error;
 mod handshake;
 mod handshake_limit;
@@ -21,6 +22,7 @@ pub use cluster_name::{check_cluster_name, parse_cluster_name};
 pub use connection::{
     BorrowedReader, BorrowedWriter, Framed, PeerConnection, PeerReader, PeerWriter,
 };
+pub use distant_peers::MAX_ROUND_TRIP;
 pub use error::{TransportError, describe_cluster_name};
 pub use handshake::{IncomingPeer, PEER_MARKER, Service, Transport, split_address};
 pub use message::{DecodeMessage, EncodeMessage, Packed};

@@ -47,6 +47,8 @@ pub(crate) struct Applier {
     reload_time: Option<Instant>,
     /// When the first read failed since a store was last verified.
     read_failure_time: Option<Instant>,
+    /// The files may be intact, although the node has asked for a snapshot.
+    has_given_up_read: bool,
     /// Since a store was last verified.
     abandoned_rebuild_count: u32,
     /// The bounds of the log before consensus started, or when a verified store was last dropped.
@@ -69,6 +71,7 @@ pub(crate) fn run_applier(
         disk_check_time: Instant::now(),
         reload_time: None,
         read_failure_time: None,
+        has_given_up_read: false,
         abandoned_rebuild_count: 0,
         stored_bounds: bounds,
     };
@@ -109,10 +112,7 @@ impl Applier {
         match lifecycle.get_action() {
             Action::RestoreCheckpoint => self.restore_checkpoint(),
             Action::ReplayLog => self.replay_log(damage),
-            Action::ReceiveSnapshot => {
-                let loaded = snapshots.recv().expect("consensus holds the sender");
-                Ok(self.install_store(loaded, SyncMode::Graph))
-            }
+            Action::ReceiveSnapshot => Ok(self.receive_snapshot(snapshots)),
             Action::Redo(store) => self.redo_log(store),
             Action::Verify(store) => Ok(redo::verify_store(store)),
             Action::AwaitVectors(store) => self.await_vectors(store, damage),

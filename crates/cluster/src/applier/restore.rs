@@ -5,8 +5,10 @@
 use super::{Applier, IDLE_INTERVAL, Outcome, report_data_damage};
 use crate::checkpointer::protect_checkpoint_space;
 use crate::local_state::Event;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 use vecgraft_consensus::Role;
+use vecgraft_lifecycle::State;
 use vecgraft_log::LogBounds;
 use vecgraft_model::{LogIndex, SyncMode};
 use vecgraft_persistence::PersistenceError;
@@ -32,9 +34,29 @@ impl Applier {
     /// supply the data. All nodes may share the fault, so without a primary the files stay in use.
     pub(super) fn should_repeat_read(&mut self) -> bool {
         let failure_time = self.read_failure_time.get_or_insert_with(Instant::now);
-        let primary = self.context.topology.get_primary();
-        failure_time.elapsed() < RELOAD_INTERVAL
-            || primary.is_none_or(|primary| primary.confirmed_index.is_none())
+        self.has_given_up_read = failure_time.elapsed() >= RELOAD_INTERVAL && self.has_primary();
+        !self.has_given_up_read
+    }
+
+    fn has_primary(&self) -> bool {
+        (self.context.topology.get_primary()).is_some_and(|view| view.confirmed_index.is_some())
+    }
+
+    /// Returns to the files that `should_repeat_read` has given up, if the primary is lost first.
+    pub(super) fn receive_snapshot(&mut self, snapshots: &Receiver<LoadedStore>) -> Event {
+        if let Ok(loaded) = snapshots.recv_timeout(RELOAD_INTERVAL) {
+            self.has_given_up_read = false;
+            return self.install_store(loaded, SyncMode::Graph);
+        }
+        if !self.has_primary() && std::mem::take(&mut self.has_given_up_read) {
+            self.keep_log();
+            self.reload_time = Some(Instant::now());
+            self.context.handle_event(Event::SnapshotUnavailable);
+            if self.context.local.get_lifecycle().state == State::Restoring {
+                self.context.get_consensus().withdraw_resync();
+            }
+        }
+        Event::Tick
     }
 
     /// Stops the purge of the log, because the checkpoint that allowed it is about to be reloaded.

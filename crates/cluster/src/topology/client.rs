@@ -65,6 +65,8 @@ enum PollError {
     MixedClusters(Vec<NodeAddress>),
     #[error("consensus has not selected it as the primary of this empty voter")]
     NotSelected,
+    #[error("this node has yet to redo its log")]
+    Redoing,
     #[error("{0}")]
     ForeignPeer(String),
 }
@@ -167,7 +169,7 @@ async fn find_primary(
                 new_addresses = record_redirect(context, *redirect);
                 candidates.extend(new_addresses.iter().cloned());
             }
-            PollError::NotSelected => {}
+            PollError::NotSelected | PollError::Redoing => {}
             _ => {
                 report_problem(context, &address, &error);
                 directory.lock().record_failure(&address);
@@ -402,6 +404,7 @@ impl PrimaryLink {
         // The local history is read first, so it is never ahead of the reply of its own primary.
         let lifecycle = context.local.get_lifecycle();
         let history = (lifecycle.get_local_history()).map(|(l, position)| (l.clone(), position));
+        let applied_index = lifecycle.progress.cursor.log_index;
         drop(lifecycle);
         let send_time = Instant::now();
         self.connection.send(poll).await?;
@@ -456,6 +459,18 @@ impl PrimaryLink {
                     self.send_claim(context, &view.lineage, true).await;
                 }
                 return Err(PollError::Diverged(fork_position));
+            }
+            // A restored node has its backup's lineage until it has applied the cluster's first record.
+            Some(HistoryRelation::OtherCluster)
+                if view.lineage.get_cluster_id()
+                    == context.get_consensus().get_bound_cluster_id() =>
+            {
+                let is_redoing = applied_index < context.log.get_bounds().commit_index;
+                return Err(if is_redoing {
+                    PollError::Redoing
+                } else {
+                    PollError::OtherCluster
+                });
             }
             Some(HistoryRelation::OtherCluster) => {
                 self.send_claim(context, &view.lineage, false).await;

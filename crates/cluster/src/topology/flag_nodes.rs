@@ -54,13 +54,18 @@ pub(super) async fn list_mixed_clusters(config: &NodeConfig) -> Option<Vec<NodeA
 }
 
 /// Returns a primary that has all writes that this node can have committed. `history` is that of its
-/// checkpoint. The node must not be running consensus, so that no quorum includes it.
+/// checkpoint, and `cluster_id` that in its state. The node must not be running consensus, so that no
+/// quorum includes it.
 pub(crate) async fn find_complete_primary(
     config: &NodeConfig,
     history: Option<(&Lineage, Position)>,
+    cluster_id: Option<u64>,
 ) -> Option<NodeAddress> {
     let is_complete = |reply: &PrimaryReply| {
         let lineage = reply.lineage.as_ref()?;
+        if history.is_none() && reply.peer_state.as_ref()?.get_cluster_id()? != cluster_id? {
+            return None;
+        }
         let (own_lineage, position) = history.unwrap_or((lineage, Position(0)));
         // A lone primary that has restarted since the checkpoint may have an old disk.
         let has_kept_running =

@@ -28,7 +28,7 @@ pub struct DiskImage {
     synced_index: LogIndex,
     commit_index: LogIndex,
     synced_commit_index: LogIndex,
-    /// The last record that was committed since the log's latest history began.
+    /// The last record that the host may have shown, or written to its vector files.
     applied_record_index: LogIndex,
     has_failed: bool,
     rewrite_count: u64,
@@ -240,7 +240,8 @@ impl Disk {
                 if history > image.get_history() {
                     let predecessor = image.get_committing_history(checker);
                     checker.record_fork(history, predecessor, image.commit_index);
-                    image.applied_record_index = 0;
+                    // An undo cannot take back the commits that a crash had lost before the force.
+                    image.applied_record_index = image.applied_record_index.min(image.commit_index);
                 }
                 checker.check_append(get_current_process(), history, !entry.record.is_empty());
                 image.entries.push_back(entry);

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
-async fn try_force(world: &World, node: usize) -> bool {
+pub async fn try_force(world: &World, node: usize) -> bool {
     let result = send_force(world, node, ForceMode::KeepWrites).await;
     result.unwrap().is_ok()
 }
@@ -195,9 +195,9 @@ fn accept_exactly_one_of_simultaneous_forces() {
     check_scenario(create_settings(1, 2), Defect::HideForce, scenario);
 }
 
-/// Returns whether the crash has left the force irrevocable, but incomplete.
-async fn crash_during_force_with_uncommitted_records(repeats_force: bool) -> bool {
-    let world = World::start(create_settings(3, 0));
+/// Loses two of three voters while the leader has uncommitted records, and restarts it during its force.
+/// Returns it, and whether the force is irrevocable, but incomplete.
+pub async fn restart_during_force(world: &Arc<World>) -> (usize, bool) {
     let leader = world.check_recovery(0).await;
     let followers = [1, 2].map(|offset| (leader + offset) % 3);
     let get_last_index = || world.disks[leader].get_bounds().last_index;
@@ -206,12 +206,18 @@ async fn crash_during_force_with_uncommitted_records(repeats_force: bool) -> boo
         sleep(Duration::from_millis(1)).await;
     }
     followers.iter().for_each(|node| world.crash_node(*node));
-    stop_writes(&world).await;
-    interrupt_force(&world, leader, World::crash_node).await;
+    stop_writes(world).await;
+    interrupt_force(world, leader, World::crash_node).await;
     world.start_node(leader);
     sleep(Duration::from_secs(2)).await;
     let is_incomplete = (world.get_process(leader).unwrap().get_consensus()).is_force_pending();
     assert!(world.list_leaders().is_empty(), "the disk may be old");
+    (leader, is_incomplete)
+}
+
+async fn crash_during_force_with_uncommitted_records(repeats_force: bool) -> bool {
+    let world = World::start(create_settings(3, 0));
+    let (leader, is_incomplete) = restart_during_force(&world).await;
     if repeats_force {
         interrupt_force(&world, leader, World::crash_node).await;
         force_node(&world, leader).await;

@@ -141,6 +141,7 @@ impl Process {
             }
             return None;
         }
+        (self.get_consensus().context).record_primary_contact(send_time.into());
         if confirmed_index.is_some() && !own.has_abandoned_log(&view) {
             let applied_index = self.lifecycle.borrow().progress.cursor.log_index;
             self.lag

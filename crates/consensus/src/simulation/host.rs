@@ -32,7 +32,6 @@ pub struct Process {
     pub lag: Mutex<LagTracker>,
     /// The latest history and its commit index when the process started.
     initial_commit: (u64, LogIndex),
-    first_served_history: OnceLock<u64>,
 }
 
 #[derive(Default)]
@@ -125,7 +124,6 @@ impl Process {
             lifecycle: watch::Sender::new(Lifecycle::new(true, false)),
             lag: Mutex::new(LagTracker::new(Instant::now().into_std())),
             initial_commit: (history, world.get_commit_index()),
-            first_served_history: OnceLock::new(),
             world,
         }
     }
@@ -220,11 +218,8 @@ impl Process {
             "safety: node {node} serves an unverified store"
         );
         let (initial_history, initial_index) = self.initial_commit;
-        // A node that an unreached primary has confirmed goes on serving while it changes histories.
-        let first_history = *self.first_served_history.get_or_init(|| history);
         assert!(
-            (history, first_history) != (initial_history, initial_history)
-                || store.get_applied_index() >= initial_index,
+            history != initial_history || store.get_applied_index() >= initial_index,
             "safety: node {node} serves without entry {initial_index}, committed before its start"
         );
         (self.disk.checker.lock()).check_position(node, history, store.position);

@@ -9,7 +9,10 @@ use crate::membership::{is_joint, is_write_quorum, list_address_sets};
 use crate::storage::EntryLog;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tokio::time::sleep;
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns the session of `process` if it has joined, and its disk and its store are usable.
 fn find_intact_session(process: &Process) -> Option<SessionId> {
@@ -94,13 +97,23 @@ pub async fn check_intact_majority(world: &World) {
     for node in &majority {
         scheduler::set_paused(world.get_process(*node).unwrap().id, false);
     }
-    sleep(draw_duration(0..300)).await;
+    // A voter that fetches a snapshot counts as failed until it has rejoined, but its log no longer
+    // shows that it was behind.
+    let (crash_time, mut was_behind) = (Instant::now() + draw_duration(0..300), false);
+    while Instant::now() < crash_time {
+        was_behind |= needs_snapshot(world, &majority);
+        sleep_until(crash_time.min(Instant::now() + POLL_INTERVAL)).await;
+    }
+    let is_intact =
+        |node: &usize| find_intact_session(&world.get_process(*node).unwrap()).is_some();
+    let is_rejoining = was_behind && !majority.iter().all(is_intact);
     let others = world.list_nodes().filter(|node| !majority.contains(node));
     others.for_each(|node| world.crash_node(node));
     let expected_count = world.count_acknowledged() + 3;
     let description = format!("the intact majority {majority:?} acknowledges writes");
     let has_ended = || {
         world.count_acknowledged() >= expected_count
+            || is_rejoining
             || needs_snapshot(world, &majority)
             || is_outgrown(world, &majority, log_id)
     };

@@ -17,6 +17,7 @@ mod distance_scenarios;
 mod evidence_scenarios;
 mod fencing_scenarios;
 mod follower;
+mod force_scenarios;
 mod formation_scenarios;
 mod history_faults;
 mod history_scenarios;
