@@ -135,8 +135,8 @@ class ReplyDroppingProxy(Proxy):
 
 
 @contextlib.contextmanager
-def import_without_replies(primary, directory, rows, expected_status=0):
-    """Yields once the first 400 rows are applied, and then ends the connection."""
+def import_without_replies(primary, directory, rows, expected_status=0, last_replies=b""):
+    """Yields once 400 rows are applied. Then it sends `last_replies`, or ends the connection."""
     (directory / "input").write_text("".join(json.dumps(row) + "\n" for row in rows))
     outputs = []
     with (
@@ -145,7 +145,10 @@ def import_without_replies(primary, directory, rows, expected_status=0):
     ):
         wait_until(lambda: primary.execute("EXISTS", "doc:400"), "the first rows")
         yield outputs
-        proxy.drop_connections()
+        if last_replies:
+            proxy.failed_sockets[0].sendall(last_replies)
+        else:
+            proxy.drop_connections()
         outputs.append(finish_command(process, expected_status))
 
 
@@ -161,11 +164,15 @@ def test_keep_a_write_that_follows_an_unacknowledged_row(primary, tmp_path):
     assert "Imported 1600 rows" in outputs[0]
 
 
-def test_report_a_refused_row_whose_reply_was_lost(primary, tmp_path):
+@pytest.mark.parametrize(
+    "replies", [b"", b"+OK\r\n" * 258 + b"-TIMEOUT\r\n"], ids=["none", "timeout"]
+)
+def test_report_a_refused_row_whose_reply_was_lost(primary, tmp_path, replies):
     primary.execute("FT.CREATE", "i", "SCHEMA", "n", "NUMERIC")
     rows = [{"id": index, "n": "cheap" if index == 390 else index} for index in range(600)]
-    with import_without_replies(primary, tmp_path, rows, 1) as outputs:
-        pass
+    with import_without_replies(primary, tmp_path, rows, 1, replies) as outputs:
+        primary.execute("HSET", "doc:200", "n", -1)
+    assert primary.execute("HGET", "doc:200", "n") == b"-1"
     assert '"doc:390"' in outputs[0]
 
 

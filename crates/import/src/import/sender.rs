@@ -9,7 +9,7 @@ use super::encoder::Write;
 use super::transaction::{Marker, Transaction};
 use crate::progress::Progress;
 use crate::schema::Index;
-use crate::session::{Session, is_transient};
+use crate::session::Session;
 use crate::source::Input;
 use anyhow::Result;
 use bytes::Bytes;
@@ -213,7 +213,7 @@ impl<'a> Sender<'a> {
         match result {
             Ok(()) if needs_replies => self.complete_oldest_transaction(),
             Ok(()) => {}
-            Err(error) if !is_transient(&error) && window.split_refused_transaction() => {}
+            Err(_) if window.split_refused_transaction() => {}
             Err(error) => {
                 window.transactions.clear();
                 return Err(error);

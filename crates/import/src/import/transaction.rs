@@ -5,7 +5,7 @@
 
 use super::encoder::{Write, check_field};
 use crate::schema::Index;
-use crate::session::receive_success;
+use crate::session::{is_transient, receive_success};
 use crate::source::Input;
 use anyhow::{Context, Result};
 use vecgraft_client::resp::{Reply, encode_command};
@@ -58,7 +58,7 @@ pub struct Transaction<'a> {
     pub marker: Option<Marker>,
     /// Set once it is known to have been applied.
     pub position: Option<u64>,
-    /// The last reply has shown that none of its rows was applied.
+    /// A permanent error has refused all of its rows together.
     pub is_refused: bool,
 }
 
@@ -95,7 +95,6 @@ impl<'a> Transaction<'a> {
         let marker = self.marker.get_or_insert_with(create_marker);
         marker.encode_version(&mut request, &[], marker.last_version);
         encode_command(&mut request, &[b"WITHPOSITION", b"EXEC"]);
-        self.is_refused = false;
         connection.send_bytes(&request)
     }
 
@@ -119,10 +118,12 @@ impl<'a> Transaction<'a> {
                 (position, results.get_elements()?)
             }
         };
-        self.is_refused = matches!(results.last(), Some(Reply::Error(_)));
         for (result, write) in results.iter().zip(list_command_writes().chain([last])) {
             if let Some(message) = result.find_error() {
-                return Err(Refusal::new(message)).context(self.describe_write(write));
+                let error = Refusal::new(message).into();
+                // The last result is the marker's, which fails only with the whole transaction.
+                self.is_refused = !is_transient(&error) && matches!(results, [.., Reply::Error(_)]);
+                return Err(error.context(self.describe_write(write)));
             }
         }
         self.position = Some(position);
