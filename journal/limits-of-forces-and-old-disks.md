@@ -7,14 +7,14 @@
 Run 1: the primary and its replica stop. The primary restarts, and the replica never returns, because replicas are removed by stopping them. The primary must serve.
 Run 2: its disk is copied, it acknowledges a write, the replica hangs, and it restarts on the copy.
 
-Disk, flags and clock can be equal. In `test_ambiguous_directories.py` the replica's host still accepts connections, so the primary could wait for a silent replica. But run 1 has such a replica whenever one hangs, and a fault of a read replica must not stop the writes. Nor would that help once the replica is down, or has joined after the copy. Two voters are the fix.
+Disk, flags and clock can be equal. In `test_ambiguous_directories.py` the replica's host still accepts connections, so the primary could wait for a silent replica. But run 1 has such a replica whenever one hangs, and a fault of a read replica must not stop the writes. Nor would that help once the replica is down, or has joined after the copy. The test also expects the write from the restarted primary, while its only copy is on the paused replica, so no design passes it. Two voters are the fix.
 
 ## Voters with their own disks and any flags
 
 Run 1: A is forced after the loss of B and C, and restarts with `--voters A,B,C`.
 Run 2: its disk is copied, B and C are added again, the three acknowledge a write and stop, and A restarts on the copy with the same flag.
 
-A has the same disk and gets no message in both. One old disk of three is within the fault model, so it must wait in run 2, and therefore in run 1. No read replica can vouch for the disk, because it may have missed the later writes.
+A has the same disk and gets no message in both. One old disk of three is within the fault model, so it must wait in run 2, and therefore in run 1. No read replica can vouch for the disk, because it may have missed the later writes. Nor can a token outside the directory: the later writes may have been made on another host.
 
 The same holds for a start that finds an interrupted force. The check `undone_force_damages_disk_mode_copy` repeats the force only if the start has undone it, and otherwise expects run 1 to serve. With the force repeated in both cases, as the manual says, it passes, and fails on 0.4.0.
 

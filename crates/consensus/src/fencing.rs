@@ -11,6 +11,7 @@
 use crate::context::{Context, PROBE_TIMEOUT};
 use crate::entry::SessionId;
 use crate::formation_rules::check_logs;
+use crate::leadership::confirm_commit_index;
 use crate::log_relation::{LogRelation, compare_log};
 use crate::message::Request;
 use crate::peer_state::PeerState;
@@ -53,6 +54,25 @@ pub async fn send_claims<'a>(
     }
 }
 
+/// True if this node lacks a commit of `claimant` although it has a later entry or leads a quorum. A voter
+/// that lags or has been deposed lacks commits too.
+async fn has_lost_commit(
+    context: &Context,
+    own: &PeerState,
+    claimant: &PeerState,
+) -> io::Result<bool> {
+    if compare_log(context, own, claimant).await? != LogRelation::Diverged {
+        return Ok(false);
+    }
+    if own.get_log_rank() <= claimant.get_log_rank() && confirm_commit_index(context).await.is_err()
+    {
+        return Ok(false);
+    }
+    // It may have caught up and been elected meanwhile.
+    let own = context.read_peer_state().await?;
+    Ok(compare_log(context, &own, claimant).await? == LogRelation::Diverged)
+}
+
 impl Supervisor {
     /// Fences this node if its log contradicts that of `claimant`, or if the session `leader_id` of its
     /// group has found so.
@@ -78,7 +98,7 @@ impl Supervisor {
                     && durable.restored_until.is_none()
                     && !durable.has_been_read_replica()
             }
-            false => compare_log(&context, &own, claimant).await? == LogRelation::Diverged,
+            false => has_lost_commit(&context, &own, claimant).await?,
         };
         match is_mistake && is_claimed(&own, claimant) {
             true => self.fence_node(&own, claimant).await,

@@ -202,3 +202,21 @@ fn yield_to_another_cluster_only_as_a_lone_primary_that_has_initialized_itself()
     run_scenario(settings, claim_founder::<false>);
     run_scenario(settings, claim_founder::<true>);
 }
+
+#[test]
+fn fence_no_voter_that_has_only_missed_the_addition_of_the_claimant() {
+    run_scenario(create_settings(3, 1), |world, leader| async move {
+        let lagging = (leader + 1) % 3;
+        world.isolate_node(lagging);
+        world.wait_for_writes(5).await;
+        add_voter(&world, 3).await;
+        let claimant = world.call_node(3, |consensus| Box::pin(consensus.read_peer_state()));
+        let claim = Request::Claim(claimant.await.flatten().unwrap().into(), None);
+        let delivery = world.call_node(lagging, |consensus| {
+            Box::pin(handle_request(&consensus.context, claim))
+        });
+        delivery.await.unwrap();
+        sleep(OBSERVATION_PERIOD).await;
+        assert!(!is_fenced(&world, lagging));
+    });
+}
