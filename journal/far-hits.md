@@ -107,13 +107,46 @@ another graph, scans took half of all CPU time, presumably for that query. Scatt
 | A cell search without a filter, once a traversal has used the unscaled budget | Unrelated queries get 0.988 at `k` = 10 in the same time. The farthest sixth of the ordinary ones get 0.949 in place of 0.940, in three times the time. |
 | A wide search that continues the first | Not built. Wide searches are 0.1% of the marketplace's traffic, and the first is about a fifth of their cost. |
 
+## Seeds for every cluster
+
+The 12 nearest cells often belong to one cluster, no centroid shows a cluster that is smaller than a cell, and in 32 Gaussian dimensions no random member of a cell is within the margin. Recall at the least effort,
+with 200 queries of each kind, on which the thresholds were also chosen:
+
+| 200,000 to 400,000 vectors: recall@10; recall@100; range of 40 | Before | After |
+|---|---|---|
+| Between a cluster of 3,000 and one of 15 | 0.68; 0.94; 0.84 | 0.997; 0.999; 0.995 |
+| The same among 5,000 clusters of Zipf sizes | 0.65; 0.93; 0.84 | 1.00; 0.997; 0.99 |
+| 150 Gaussian clusters in 32 dimensions: an unrelated query | 0.89; 0.89; 0.97 | 0.985; 0.985; 0.994 |
+| The mean of two documents | 0.88; 0.92; 0.97 | 0.974; 0.988; 0.996 |
+| A query near the mean of all | 0.865; 0.88; 0.96 | 0.965; 0.968; **0.984** |
+
+"Before" for ranges already has the earlier seeds. The steps, for the last row at `k` = 10:
+
+| Step | Recall |
+|---|---|
+| One cell for each cluster, in place of the 12 nearest | 0.865: the hits are as far from each other as from the query, so nothing triggers |
+| Also if the query is outside the cells of its hits | 0.90 |
+| A descent of three links from the best seed of each cell | 0.92 |
+| If seeds add three nodes to the beam, all members of 32, 64 or 128 cells, doubled while that improves the hits | 0.94, 0.96, **0.965** |
+| Three more levels in place of that | 0.954, and 0.94 at `k` = 100 |
+
+Tiny clusters are outliers of their cells, and end in *wide* cells of their own. Those are read whole if a member at 0.7 of the radius toward the query would be a hit; with 0.6 the first row had 0.94. If they are over
+a sixteenth of the cells, the search scans. That is the cost among Zipf sizes: 60% of the queries with unrelated noise of 0.8 of their norm scan, for no gain.
+
+On 1M `text` vectors, an unfiltered search reads 13,800 codes in place of 11,400 at `k` = 10, and 34,400 in place of 31,700 at 100. Most of the increase is centroids, which are read in order.
+
+| Also tried | Result |
+|---|---|
+| A range scans if seeds add two nodes near its radius | Half of the ranges between clusters scanned, and the last row stayed at 0.984 |
+| The hard margin in filtered traversals | At 1M, the opposed filters that end in a traversal get 0.989 in place of 0.977. Independent filters read 1.2 to 2.7 times the codes. Not kept. |
+| No escalation, on 500,000 × 768 `text` | 4.7% of the queries escalate and 1.2% scan, which is 40% of all codes. Their recall is 0.93 without it and 0.98 with it, and that of the scanning ones 0.87 and 1. Kept. |
+
 ## What remains
 
 - **The scan is linear**, and a frequent query that needs one pays for it each time. A series query at 300,000 reads half as many bytes as a scan of all codes.
 - **The farthest sixth of the `text` queries at 19M has 0.94 at `k` = 10.** Their missing neighbors share a rare word with them and lie in other categories. Three more levels give 0.968 for four times the cost, 256 seeded
   cells 0.942, and a cell search 0.964. [Calibration](stable-calibration.md) raises the effort for them.
 - Brand names on real embeddings miss one or two neighbors each, which no observation predicts well: the best caught 40% of those misses in 5% of the ordinary queries.
-- An independent tester (a model) found two shapes that seeds do not serve, both as before. Among 800,000 vectors, a query between a cluster of 15 and one of 3,000 has 0.62 to 0.76: presumably no centroid shows a
-  cluster that is smaller than a cell. Random queries among 150 clusters of 400,000 × 32 have 0.92 at `k` = 100: presumably one or two clusters fill the 12 seeded cells.
+- A range near the mean of many Gaussian clusters finds 0.984 of its matches, which are single extreme members of up to ten clusters.
 - Series queries were not measured above 600,000 vectors. Hits that are near by chance come nearer as an index grows, so the thresholds on the relative distance will catch fewer of them.
 - A search reads at least the vectors of its hits, which is 37 for the marketplace's mix of `k`. With 4 bits for each component it reads two to four times that, and a margin that is smaller by one standard deviation costs hard queries 0.01.

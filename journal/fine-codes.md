@@ -81,5 +81,9 @@ errors gave these shares of repeated searches and of missed neighbors. *Ordinary
 | Over 0.5 misses | 7.5%, 0.010 | 54%, 0.011 | 28%, 0.047 | 68%, 0.031 | 92%, 0.008 |
 | **Over 1, or over 0.35 at the ranks around too** | 0.2%, 0.014 | 64%, 0.009 | 2%, 0.065 | 86%, 0.013 | 99%, 0.001 |
 
-The second row was built first, and failed the test of a replica without holders on ordinary queries. The third leaves one gap: if the tenth hit of every query of a group is one of three
-vectors that the codes cannot tell apart at all, that group has 0.935. Calibration then turns fine codes off only if the group lowers the mean.
+The second row was built first, and failed the test of a replica without holders on ordinary queries. The third left one gap: if the tenth hit of every query of a group is one of three
+vectors that the codes cannot tell apart at all, that group had 0.935. No count of ties separates it from chance, but the codes do: variants are far nearer to each other than to the query. So a search whose last hit
+ties with a variant of itself is repeated too.
+
+A range is repeated if it expects to miss 0.75 matches and 2% of all, as when its radius lies among variants. A bound of 1% would send a large part of the ordinary `SQ4` ranges to the vectors, by calculation, and 0.4.0
+promises that a replica answers those without a holder. They still compare the radius with the inexact distance.

@@ -3,7 +3,7 @@
 import numpy as np
 
 from harness import Node, encode_vector, wait_until
-from harness.recall import GroundTruth, normalize_rows
+from harness.recall import EmbeddingModel, GroundTruth, normalize_rows
 from harness.search import execute_commands, get_vector_info, wait_for_background_work
 
 DIMENSION, ROW_COUNT, CATEGORY_COUNT, QUERY_COUNT = 128, 100_000, 300, 100
@@ -18,21 +18,37 @@ class Catalog:
     def sample_directions(self, count):
         return normalize_rows(self.random.standard_normal((count, DIMENSION)))
 
-    def sample_products(self, count):
+    def sample_products(self, count, centers=None):
+        centers = self.random.choice(self.centers, count) if centers is None else centers
         attributes = normalize_rows(self.random.standard_normal((count, 16)) @ self.basis)
         offsets = 0.6 * attributes + 0.2 * self.sample_directions(count)
-        return normalize_rows(self.random.choice(self.centers, count) + offsets)
+        return normalize_rows(centers + offsets)
 
 
-def check_recall(primary, vectors, queries, metric="COSINE", neighbor_count=100):
-    options = f"TYPE FLOAT32 DIM {DIMENSION} DISTANCE_METRIC {metric}"
+def load_index(primary, vectors, metric):
+    options = f"TYPE FLOAT32 DIM {vectors.shape[1]} DISTANCE_METRIC {metric}"
     primary.execute(*f"FT.CREATE i PREFIX 1 d: SCHEMA v VECTOR HNSW 6 {options}".split())
     writes = (("HSET", f"d:{row}", "v", encode_vector(v)) for row, v in enumerate(vectors))
     execute_commands(primary, writes)
     wait_for_background_work(primary)
     wait_until(lambda: get_vector_info(primary)["search_effort"], "a calibrated effort")
-    truth = GroundTruth(vectors, range(ROW_COUNT), queries, metric)
+
+
+def check_recall(primary, vectors, queries, metric="COSINE", neighbor_count=100):
+    load_index(primary, vectors, metric)
+    truth = GroundTruth(vectors, range(len(vectors)), queries, metric)
     assert truth.measure_recall(primary, neighbor_count) >= 0.95
+
+
+def measure_range_recall(primary, queries, all_distances):
+    """Each radius includes 40 vectors."""
+    commands = []
+    for query, distances in zip(queries, all_distances, strict=True):
+        term = f"@v:[VECTOR_RANGE {np.partition(distances, [39, 40])[39:41].mean()} $q]"
+        commands.append(
+            ("FT.SEARCH", "i", term, "LIMIT", 0, 0, "PARAMS", 2, "q", encode_vector(query))
+        )
+    return np.mean([min(reply[0], 40) / 40 for reply in execute_commands(primary, commands)])
 
 
 def test_find_both_categories_of_a_query_between_them(primary: Node) -> None:
@@ -59,3 +75,51 @@ def test_find_the_products_of_a_rare_brand_among_unequal_norms(primary: Node) ->
     vectors = catalog.random.permutation(normalize_rows(vectors) * norms)
     queries = brands + 0.5 * catalog.random.choice(catalog.centers, QUERY_COUNT)
     check_recall(primary, vectors, queries, "IP", 10)
+
+
+def test_find_a_cluster_that_is_smaller_than_a_cell_beside_a_large_one(primary: Node) -> None:
+    catalog = Catalog()
+    large, tiny = catalog.centers[:80], catalog.sample_directions(QUERY_COUNT)
+    centers = np.vstack([np.repeat(large, 3000, axis=0), np.repeat(tiny, 15, axis=0)])
+    vectors = catalog.sample_products(len(centers), catalog.random.permutation(centers))
+    queries = normalize_rows(catalog.random.choice(large, QUERY_COUNT) + 1.2 * tiny)
+    check_recall(primary, vectors, queries, neighbor_count=10)
+
+
+def test_find_the_neighbors_of_a_profile_among_gaussian_clusters(primary: Node) -> None:
+    random = np.random.default_rng(1)
+    centers = random.standard_normal((150, 32))
+
+    def sample_vectors(count):
+        return np.float32(random.choice(centers, count) + 0.6 * random.standard_normal((count, 32)))
+
+    vectors, queries = sample_vectors(200_000), (sample_vectors(300) + sample_vectors(300)) / 2
+    check_recall(primary, vectors, queries, "L2", 10)
+
+
+def test_find_the_matches_of_a_range_between_two_topics(primary: Node) -> None:
+    random = np.random.default_rng(1)
+    bases = random.standard_normal((7, 100, DIMENSION), np.float32)
+
+    def sample_vectors(count):
+        topics = random.integers(100, size=count)
+        offsets = (
+            random.standard_normal((count, 1), np.float32) * own[topics] for own in bases[1:]
+        )
+        return normalize_rows(bases[0][topics] + 0.4 * sum(offsets))
+
+    vectors, queries = (
+        sample_vectors(ROW_COUNT),
+        normalize_rows(sample_vectors(300) + sample_vectors(300)),
+    )
+    load_index(primary, vectors, "COSINE")
+    assert measure_range_recall(primary, queries, 1 - queries @ vectors.T) >= 0.99
+
+
+def test_find_the_matches_of_a_range_around_a_query_that_is_not_normalized(primary: Node) -> None:
+    model = EmbeddingModel(DIMENSION, 1)
+    vectors, queries = model.generate_vectors(40_000), 100 * model.generate_vectors(QUERY_COUNT)
+    load_index(primary, vectors, "L2")
+    rows = queries.astype(np.float64)
+    distances = 1 - 2 * rows @ vectors.T + (rows**2).sum(axis=1, keepdims=True)
+    assert measure_range_recall(primary, queries, distances) >= 0.99

@@ -111,7 +111,14 @@ impl Prober<'_> {
             unchecked_search: self.measure_unchecked_search(&query, &truth),
             missed_nodes: query.missed_nodes,
             fine_miss_rates: FineDistances::new(self.graph, None, vector).and_then(|distances| {
-                measure_fine_misses(&distances, &truth, self.table.options.target_recall)
+                let are_variants =
+                    |nodes| self.graph.are_variants(vector, nodes, None, self.scratch);
+                measure_fine_misses(
+                    &distances,
+                    &truth,
+                    self.table.options.target_recall,
+                    are_variants,
+                )
             }),
             vector_hash: compute_vector_hash(vector),
             sketch: QuerySketch::from_vector(&self.table.options, vector),

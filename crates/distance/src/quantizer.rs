@@ -177,6 +177,18 @@ impl Quantizer {
         });
     }
 
+    /// Returns by how much the rounding of `vector` has raised all estimates of its `query`. Under L2 that
+    /// grows with the squared norm, so for a query far outside the data it exceeds all other errors.
+    pub fn measure_offset_error(&self, vector: &[u8], query: &CodeQuery) -> f32 {
+        if query.get_measure() != Measure::L2 {
+            return 0.0;
+        }
+        let mut values = Vec::new();
+        decode_vector_inline(self.format, vector, &mut values);
+        (values.iter_mut().zip(&self.center)).for_each(|(value, center)| *value -= center);
+        (query.compute_norm() * query.compute_norm() - compute_dot(&values, &values)).max(0.0)
+    }
+
     /// Multiplies the `values` of each vector by the matrix, into its `projection`.
     #[inline(always)]
     fn project_values(&self, kernels: impl Kernels, batch: &mut [VectorScratch]) {

@@ -34,7 +34,8 @@ mod verify;
 pub use cells::members::CellMembers;
 pub use error::GraphError;
 pub use fine::{
-    FineDistances, MAX_FINE_MISS_SHARE, add_boundary_count, count_fine_row_bytes, is_order_reliable,
+    FineDistances, MAX_FINE_MISS_SHARE, add_boundary_count, count_fine_row_bytes,
+    is_order_reliable, is_range_reliable,
 };
 pub use graph::Graph;
 pub use header::SlotCounts;

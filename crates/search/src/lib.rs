@@ -110,8 +110,8 @@ impl Hit {
 enum Interruption {
     /// Concurrent writes left too few of the proposed hits.
     Restart,
-    /// The fine codes cannot order the candidates of the KNN clause.
-    NeedsVectors,
+    /// The fine codes cannot decide the hits of the clause with this index.
+    NeedsVectors(usize),
     Read(ReadError),
 }
 
@@ -125,7 +125,7 @@ impl Interruption {
     /// For the steps outside an attempt, which begin again at a new position.
     fn into_read_error(self) -> ReadError {
         match self {
-            Self::Restart | Self::NeedsVectors => ReadError::PinLost,
+            Self::Restart | Self::NeedsVectors(_) => ReadError::PinLost,
             Self::Read(error) => error,
         }
     }
@@ -191,7 +191,7 @@ fn search_at_pin(
         .find(|pinned| pinned.id == index.id)
         .filter(|_| request.has_vector_clause());
     let mut plan = SearchPlan::create_plan(store, undo, catalog, index, pinned_index, request)?;
-    if !context.is_internal {
+    if !context.is_internal && !request.is_exact() {
         plan.bind_fine_codes(pinned_index);
     }
     let mut attempt = Attempt { spare_factor: 0 };
@@ -222,8 +222,8 @@ fn search_at_pin(
         match result {
             Ok(()) => return Ok(()),
             Err(Interruption::Read(error)) => return Err(error),
-            Err(Interruption::NeedsVectors) => {
-                plan.unbind_knn_fine_codes();
+            Err(Interruption::NeedsVectors(clause_index)) => {
+                plan.clauses[clause_index].fine_distances = None;
                 continue;
             }
             Err(Interruption::Restart) => {}

@@ -215,11 +215,6 @@ impl SearchPlan {
         }
     }
 
-    /// Makes the KNN clause take its distances from the vectors.
-    pub fn unbind_knn_fine_codes(&mut self) {
-        self.clauses[self.filter.get_ranges().len()].fine_distances = None;
-    }
-
     /// Returns the filter index of the documents without a vector in each stripe group.
     pub fn share_slot_filters(
         &self,

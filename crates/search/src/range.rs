@@ -2,7 +2,7 @@
 
 mod candidates;
 
-use crate::exact::SCAN_BATCH_SLOT_COUNT;
+use crate::exact::{NearestCollector, SCAN_BATCH_SLOT_COUNT};
 use crate::plan::VectorClause;
 use crate::source::ClauseSource;
 use crate::view::{NODE_PARTITION_INDEX, RowLayout, RowSets};
@@ -28,6 +28,8 @@ const EFFORT_FACTOR: u32 = 2;
 const DISTANCE_MARGIN_FACTOR: f32 = 1.5;
 /// A scan of all cells takes as long as one of the codes of a filter that accepts one node in this many.
 const CELL_SCAN_FACTOR: f64 = 8.0;
+/// With fine codes, this many of the nearest nodes beyond the radius show whether those codes suffice.
+const JUDGED_NODE_COUNT: usize = 1024;
 /// A scan reads the codes of this many nodes at a time.
 const CODE_BATCH_LENGTH: usize = 1 << 17;
 
@@ -49,7 +51,8 @@ impl Search<'_> {
                 distances: HashMap::new(),
                 nodes: RoaringBitmap::new(),
             };
-            let mut match_count = 0;
+            let (mut match_count, mut others) = (0, Vec::new());
+            let mut collector = NearestCollector::new(&mut others, JUDGED_NODE_COUNT);
             let mut add_neighbor = |neighbor: Neighbor| {
                 if clause.compute_score(neighbor.distance) <= range.radius
                     && match_count <= MAX_RANGE_MATCH_COUNT
@@ -59,6 +62,8 @@ impl Search<'_> {
                     if let Some(document_id) = clause.table.get_label(neighbor.node) {
                         matches.distances.insert(document_id, neighbor.distance);
                     }
+                } else if clause.fine_distances.is_some() {
+                    collector.add_neighbor(neighbor);
                 }
             };
             self.visit_nearby_nodes(range, clause, &mut add_neighbor)?;
@@ -69,6 +74,10 @@ impl Search<'_> {
                 ))
                 .into());
             }
+            collector.discard_far_neighbors();
+            others.sort_unstable_by_key(|neighbor| neighbor.node);
+            let max_distance = compute_max_distance(clause.table.options.metric, range.radius);
+            self.check_fine_range(clause, &others, max_distance, match_count)?;
             match is_row_field {
                 true => matches.rows[NODE_PARTITION_INDEX] = matches.nodes.clone(),
                 false => self.locate_matches(layout, clause.table.id, &mut matches)?,
@@ -142,7 +151,7 @@ impl Search<'_> {
                 escalation_budget: query.escalation_budget.saturating_mul(EFFORT_FACTOR),
                 distance_margin: query.distance_margin * DISTANCE_MARGIN_FACTOR,
                 pinned,
-                checks_hits: false,
+                caller_judges_hits: true,
                 ..query
             };
             let is_scan_costlier = |count| {

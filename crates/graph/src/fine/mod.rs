@@ -16,7 +16,7 @@ mod order;
 mod replaced_slots;
 
 pub use distances::FineDistances;
-pub use order::{MAX_FINE_MISS_SHARE, add_boundary_count, is_order_reliable};
+pub use order::{MAX_FINE_MISS_SHARE, add_boundary_count, is_order_reliable, is_range_reliable};
 pub(crate) use replaced_slots::ReplacedSlots;
 
 use crate::codes::CodeTable;

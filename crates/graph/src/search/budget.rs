@@ -181,6 +181,7 @@ mod tests {
         budget: 1024,
         escalation_budget: u32::MAX,
         checks_hits: false,
+        caller_judges_hits: false,
         required_scan: None,
         excluded: None,
         pinned: None,

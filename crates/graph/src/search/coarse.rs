@@ -114,12 +114,15 @@ pub(super) struct CoarseSearch {
     step_candidates: Vec<Candidate>,
     /// The expansions that its next run may use. The run subtracts its own.
     pub budget: usize,
+    /// The seeds from the cells would cost more than a scan of all.
+    pub needs_cell_scan: bool,
     has_run: bool,
     has_met_group: bool,
 }
 
 impl CoarseSearch {
     pub fn clear_search(&mut self) {
+        self.needs_cell_scan = false;
         self.nodes.clear();
         self.budget = usize::MAX;
         (self.distance_count, self.has_run, self.has_met_group) = (0, false, false);

@@ -11,6 +11,7 @@ mod coarse;
 pub(crate) mod filtered;
 mod frontier;
 mod link_probe;
+mod near_cells;
 pub(crate) mod probe;
 mod range;
 mod ranking;
@@ -21,6 +22,7 @@ mod stages;
 mod task;
 pub(crate) mod traversal;
 mod trust;
+mod variants;
 mod work;
 
 pub use budget::{ESCALATION_FACTOR, EXPANSION_BYTE_COUNT};
@@ -99,6 +101,8 @@ pub struct SearchQuery<'a> {
     pub escalation_budget: u32,
     /// Whether the search judges its hits, and exceeds its budgets if they are far or isolated.
     pub checks_hits: bool,
+    /// With `checks_hits`, the search only continues from the cells, and the caller uses `Graph::judge_hits`.
+    pub caller_judges_hits: bool,
     pub required_scan: Option<RequiredScan>,
     /// A node that `search` treats as absent, to measure recall with a stored vector as the query.
     pub excluded: Option<SlotIndex>,
@@ -107,6 +111,10 @@ pub struct SearchQuery<'a> {
 }
 
 impl SearchQuery<'_> {
+    fn judges_hits(&self) -> bool {
+        self.checks_hits && !self.caller_judges_hits
+    }
+
     fn get_scan_width(&self) -> usize {
         (self.result_count.saturating_mul(SCAN_WIDTH_PER_RESULT)).saturating_add(MIN_SCAN_WIDTH)
     }

@@ -22,6 +22,10 @@ impl Graph {
         self.prepare_query(&view, vector, self.config.metric, scratch);
         if let Some(codes) = &view.codes {
             scratch.work.record_method(SearchMethod::CodeScan);
+            let radius = radius
+                + codes
+                    .quantizer
+                    .measure_offset_error(vector, &scratch.code.query);
             let probe = scratch.code.create_probe(self.read_rows(pinned), codes);
             let all_nodes = std::mem::take(nodes).into_iter().map(|node| node.0);
             nodes.extend(list_range_candidates(probe, all_nodes, radius).map(SlotIndex));

@@ -59,12 +59,17 @@ impl Graph {
             }
             if let Err(ending) = result {
                 // The escalation is wasted if a scan of the cells follows it.
-                if query.checks_hits
+                if query.judges_hits()
                     && view.cells.centroids.get_cell_count() > 0
                     && let hits = scratch.ranking.neighbors.clone()
                     && hits.len() == query.result_count
-                    && self.judge_hits(query, &hits, SearchGoal::Nearest, vectors, scratch)
-                        == Escalation::Scan
+                    && self.judge_in_view(
+                        (query, &view),
+                        &hits,
+                        SearchGoal::Nearest,
+                        vectors,
+                        scratch,
+                    ) == Escalation::Scan
                 {
                     return false;
                 }
@@ -170,6 +175,7 @@ impl SearchScratch {
             }
         };
         task.query.required_scan.is_some()
+            || self.coarse.needs_cell_scan
             || (task.find_cell_scan_threshold()).is_some_and(exceeds_threshold)
     }
 
@@ -452,13 +458,20 @@ impl SearchTask<'_> {
                 return ending;
             }
         }
-        if let Some(code_probe) = code_probe.filter(|_| ending == Ending::Converged)
-            && let candidates = traversal.beam.get_candidates()
-            && let seeds = self.list_cell_seeds(code_probe, candidates, &mut coarse.lists)
-            && !seeds.is_empty()
-        {
-            traversal.add_seeds(probe, &seeds);
+        let Some(code_probe) = code_probe else {
+            return ending;
+        };
+        let expand_seeds = |traversal: &mut Traversal, seeds: &[u32]| {
+            traversal.add_seeds(probe, seeds);
+            budget = budget.max(traversal.expanded_nodes.len().saturating_add(min_budget));
             ending = self.expand_within_budget(traversal, probe, budget);
+            ending != Ending::Abandoned
+        };
+        if !self.continue_from_cells(code_probe, traversal, &mut coarse.lists, expand_seeds) {
+            if self.filter.is_some() {
+                return Ending::Abandoned;
+            }
+            coarse.needs_cell_scan = true;
         }
         ending
     }

@@ -11,8 +11,8 @@
 //! Invariant: the decision depends only on the query, the hits and the pinned version, and uses only
 //! operations that round alike on all platforms. `journal/far-hits.md` has the measurements.
 
-use super::cell_seeds::NearCell;
 use super::link_probe::{LinkLists, LinkProbe};
+use super::near_cells::NearCell;
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::{Neighbor, RowReader, SearchMethod, SearchQuery, SearchScratch};
 use crate::cells::centroids::Centroids;
@@ -309,7 +309,7 @@ impl Graph {
             let escalation = match is_answered {
                 false => Escalation::Scan,
                 true if query.required_scan.is_some() && !has_scanned => Escalation::Scan,
-                true if has_scanned || !query.checks_hits || vectors.has_failed() => {
+                true if has_scanned || !query.judges_hits() || vectors.has_failed() => {
                     Escalation::None
                 }
                 true => self.judge_hits(query, &hits, goal, vectors, scratch),
@@ -352,8 +352,7 @@ impl Graph {
         vectors: &dyn VectorSource,
         scratch: &mut SearchScratch,
     ) -> Escalation {
-        let (view, rows) = (self.read_view(query.pinned), self.read_rows(query.pinned));
-        let view: &View = &view;
+        let view = self.read_view(query.pinned);
         // Without a pinned version, the quantizer may have been replaced since the search.
         if let Some(codes) = view.codes.as_ref().filter(|_| query.pinned.is_none()) {
             let (measure, code_query) = (self.config.metric, &mut scratch.code.query);
@@ -364,6 +363,19 @@ impl Graph {
                 code_query,
             );
         }
+        self.judge_in_view((query, &view), hits, goal, vectors, scratch)
+    }
+
+    /// Like `judge_hits`, if `scratch` has the query for the codes of `view`. It keeps that query.
+    pub(super) fn judge_in_view(
+        &self,
+        (query, view): (SearchQuery<'_>, &View),
+        hits: &[Neighbor],
+        goal: SearchGoal,
+        vectors: &dyn VectorSource,
+        scratch: &mut SearchScratch,
+    ) -> Escalation {
+        let rows = self.read_rows(query.pinned);
         let radius = match goal {
             SearchGoal::Range(radius) => Some(radius),
             _ => None,

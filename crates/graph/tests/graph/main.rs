@@ -15,6 +15,7 @@ mod minorities;
 mod norm_bands;
 mod pending;
 mod precision;
+mod quantizer_switch;
 mod rare_directions;
 mod recall;
 mod replication;

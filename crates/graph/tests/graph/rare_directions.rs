@@ -4,7 +4,9 @@ use crate::cells::Source;
 use crate::harness::{Generator, Table, Vector, create_options, create_query};
 use rand::RngExt;
 use rayon::prelude::*;
-use vecgraft_graph::{FilterSize, SearchMethod, SearchQuery, SearchScratch};
+use vecgraft_graph::{
+    Escalation, FilterSize, SearchGoal, SearchMethod, SearchQuery, SearchScratch,
+};
 use vecgraft_model::{Metric, SlotIndex};
 
 const DIMENSION: usize = 96;
@@ -60,7 +62,8 @@ impl Catalog {
     }
 }
 
-/// Returns the recall, and the fraction of the searches that scan. With `excludes_category`, the query
+/// Returns the recall, and the fraction of the searches that scan, or without `checks_hits` of those whose
+/// hits demand a scan at any size of the index. With `excludes_category`, the query
 /// with each number rejects the category of the product with that number.
 fn measure_searches(
     table: &Table,
@@ -106,7 +109,13 @@ fn measure_searches(
         };
         let expected = &table.rank_exactly(vector, &matches)[..10];
         let found_count = expected.iter().filter(|hit| found.contains(hit)).count();
-        let has_scanned = scratch.take_work().method >= Some(SearchMethod::CodeScan);
+        let has_scanned = match (checks_hits, excludes_category) {
+            (false, true) => {
+                let goal = SearchGoal::OtherClusters;
+                graph.judge_hits(query, &found, goal, &table.vectors, scratch) == Escalation::Scan
+            }
+            _ => scratch.take_work().method >= Some(SearchMethod::CodeScan),
+        };
         (found_count as f64 / 10.0, f64::from(has_scanned))
     };
     let results: Vec<_> = queries.par_iter().enumerate().map(search_vector).collect();
@@ -142,11 +151,14 @@ fn check_catalog(metric: Metric, query_norm: f32) {
     ];
     for (name, mut queries, excludes_category) in cases {
         (queries.iter_mut().flatten()).for_each(|value| *value *= query_norm);
-        let [(unchecked_recall, _), (recall, scan_fraction)] = [false, true]
+        let [
+            (unchecked_recall, demanded_fraction),
+            (recall, scan_fraction),
+        ] = [false, true]
             .map(|checks_hits| measure_searches(&table, &queries, excludes_category, checks_hits));
         let is_expected = match name {
             // In an index this small, a scan is cheaper than a wider cell search.
-            "products" if excludes_category => scan_fraction <= 0.6,
+            "products" if excludes_category => demanded_fraction <= 0.2 && scan_fraction <= 0.6,
             "products" => scan_fraction <= 0.05,
             "brands" => unchecked_recall < 0.8,
             // In an index this small, a cell search reads enough to find most of them.
@@ -155,7 +167,7 @@ fn check_catalog(metric: Metric, query_norm: f32) {
         assert!(
             recall >= 0.97 && is_expected,
             "{name} with excludes_category {excludes_category}: recall is {recall}, unchecked_recall \
-             {unchecked_recall} and scan_fraction {scan_fraction}"
+             {unchecked_recall}, demanded_fraction {demanded_fraction} and scan_fraction {scan_fraction}"
         );
     }
 }

@@ -4,7 +4,7 @@
 use crate::plan::VectorClause;
 use crate::{Interruption, Search};
 use vecgraft_distance::FineDistance;
-use vecgraft_graph::{FineDistances, Neighbor, is_order_reliable};
+use vecgraft_graph::{FineDistances, Neighbor, is_order_reliable, is_range_reliable};
 use vecgraft_model::SlotIndex;
 use vecgraft_state::Store;
 use vecgraft_state::pin::{ReadError, UndoReader};
@@ -58,21 +58,66 @@ impl Search<'_> {
         neighbors: &[Neighbor],
         hit_count: usize,
     ) -> Result<(), Interruption> {
-        let Some(fine_distances) = &clause.fine_distances else {
-            return Ok(());
-        };
-        let nodes = Vec::from_iter(neighbors.iter().map(|neighbor| neighbor.node));
-        let mut candidates = vec![FineDistance::default(); nodes.len()];
-        let visit = |index: usize, fine| candidates[index] = fine;
-        let source = (&*clause.table, fine_distances);
-        measure_fine_codes(self.store, self.undo, source, &nodes, false, visit)?;
-        candidates.sort_unstable_by(|left, right| {
+        let mut pairs = Vec::from_iter(
+            self.measure_fine_distances(clause, neighbors)?
+                .into_iter()
+                .zip(neighbors),
+        );
+        pairs.sort_unstable_by(|(left, left_hit), (right, right_hit)| {
             (left.distance.total_cmp(&right.distance))
                 .then(left.deviation.total_cmp(&right.deviation))
+                .then(left_hit.node.cmp(&right_hit.node))
         });
-        match is_order_reliable(&candidates, hit_count, clause.table.options.target_recall) {
+        let are_variants = || {
+            let nodes = [hit_count - 1, hit_count].map(|index| pairs[index].1.node);
+            let pinned = self.find_pinned_graph(clause);
+            self.load_graph(clause).is_some_and(|(graph, _)| {
+                graph.are_variants(
+                    &clause.vector,
+                    nodes,
+                    pinned,
+                    &mut self.context.graph_scratch,
+                )
+            })
+        };
+        let candidates = Vec::from_iter(pairs.iter().map(|&(fine, _)| fine));
+        let target_recall = clause.table.options.target_recall;
+        match is_order_reliable(&candidates, hit_count, target_recall, are_variants) {
             true => Ok(()),
-            false => Err(Interruption::NeedsVectors),
+            false => Err(Interruption::NeedsVectors(self.plan.clauses.len() - 1)),
         }
+    }
+
+    /// Interrupts the search if the fine codes of the next range, whose clause is `clause`, cannot tell
+    /// its `match_count` matches from the `others` beyond `max_distance`.
+    pub(crate) fn check_fine_range(
+        &mut self,
+        clause: &VectorClause,
+        others: &[Neighbor],
+        max_distance: f32,
+        match_count: usize,
+    ) -> Result<(), Interruption> {
+        let others = self.measure_fine_distances(clause, others)?;
+        match is_range_reliable(&others, max_distance, match_count) {
+            true => Ok(()),
+            false => Err(Interruption::NeedsVectors(self.ranges.len())),
+        }
+    }
+
+    /// Returns none unless `clause` uses fine codes.
+    fn measure_fine_distances(
+        &mut self,
+        clause: &VectorClause,
+        neighbors: &[Neighbor],
+    ) -> Result<Vec<FineDistance>, ReadError> {
+        let Some(fine_distances) = &clause.fine_distances else {
+            return Ok(Vec::new());
+        };
+        let nodes = Vec::from_iter(neighbors.iter().map(|neighbor| neighbor.node));
+        let mut distances = vec![FineDistance::default(); nodes.len()];
+        let visit = |index: usize, fine| distances[index] = fine;
+        let source = (&*clause.table, fine_distances);
+        measure_fine_codes(self.store, self.undo, source, &nodes, false, visit)?;
+        Ok(distances)
     }
 }

@@ -70,11 +70,25 @@ fn create_primary(index: WriteCommand, commands: &[ReadCommand]) -> (Primary, Ve
 
 #[test]
 fn use_fine_codes_only_if_they_allow_the_target_recall() {
-    for (target_recall, expected) in [(0.9, true), (0.9999, false)] {
-        let (primary, _) = create_primary(
+    let mut random = StdRng::seed_from_u64(1);
+    let commands = Vec::from_iter((0..1000).map(|_| generate_search(&mut random)));
+    // At 0.999 the searches that fine codes would misorder use the vectors by themselves.
+    for (target_recall, expected) in [(0.9, true), (0.999, true), (0.9999, false)] {
+        let (primary, exact_replies) = create_primary(
             create_compressed_index(Compression::Sq4, target_recall),
-            &[],
+            &commands,
         );
+        let (replies, mut found_count) = (primary.store.read(&commands).replies, 0);
+        for replies in replies.iter().zip(&exact_replies) {
+            let (Reply::Search(actual), Reply::Search(exact)) = replies else {
+                panic!("unexpected replies {replies:?}");
+            };
+            let is_found =
+                |&index: &usize| (0..10).any(|own| actual.get_key(own) == exact.get_key(index));
+            found_count += (0..10).filter(is_found).count();
+        }
+        let recall = found_count as f32 / (10 * commands.len()) as f32;
+        assert!(recall >= target_recall, "recall is {recall}");
         let field = &get_index_info(&primary.store, "a").vector_fields[0];
         assert_eq!(field.uses_fine_codes, expected, "{field:?}");
         assert!(field.measured_recall.unwrap() >= target_recall, "{field:?}");

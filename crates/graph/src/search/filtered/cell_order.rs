@@ -12,6 +12,46 @@ const RADIUS_FRACTION: f32 = 0.3;
 const KEY_SHIFT: u32 = 18;
 const KEY_COUNT: usize = 1 << (u32::BITS - 1 - KEY_SHIFT);
 
+/// Predicts the distance of a query from a member of a cell.
+#[derive(Clone, Copy)]
+pub(crate) struct MemberModel {
+    measure: Measure,
+    scale: f32,
+    weight: f32,
+}
+
+impl MemberModel {
+    /// The member lies `radius_fraction` of the radius toward `query`, and otherwise orthogonal to it.
+    pub fn new(query: &CodeQuery, radius_fraction: f32) -> Self {
+        let measure = query.get_measure();
+        let (scale, weight) = match measure {
+            Measure::InnerProduct => (0.0, radius_fraction * query.compute_norm()),
+            Measure::Cosine => (0.5, radius_fraction * std::f32::consts::SQRT_2),
+            _ => (1.0, 2.0 * radius_fraction),
+        };
+        Self {
+            measure,
+            scale,
+            weight,
+        }
+    }
+
+    /// Replaces the `distances` of centroids by those of members, or by -∞ for an infinite radius.
+    #[inline(always)]
+    pub fn predict_distances(self, distances: &mut [f32], radii: &[f32]) {
+        for (distance, radius) in distances.iter_mut().zip(radii) {
+            let length = match self.measure {
+                Measure::InnerProduct => 1.0,
+                _ => distance.abs().sqrt(),
+            };
+            *distance = match radius.is_finite() {
+                true => *distance + radius * (self.scale * radius - self.weight * length),
+                false => f32::NEG_INFINITY,
+            };
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct CellOrder {
     /// Nearest first. Those without a centroid precede all others.
@@ -57,12 +97,7 @@ impl CellOrder {
 
     #[inline(always)]
     fn compute_scores(&mut self, centroids: &Centroids, query: &CodeQuery) {
-        let (scores, measure) = (&mut self.scores, query.get_measure());
-        let (scale, weight) = match measure {
-            Measure::InnerProduct => (0.0, RADIUS_FRACTION * query.compute_norm()),
-            Measure::Cosine => (0.5, RADIUS_FRACTION * std::f32::consts::SQRT_2),
-            _ => (1.0, 2.0 * RADIUS_FRACTION),
-        };
+        let (scores, model) = (&mut self.scores, MemberModel::new(query, RADIUS_FRACTION));
         scores.clear();
         self.distances.clear();
         centroids.measure_cells(
@@ -73,16 +108,7 @@ impl CellOrder {
                 let start = scores.len();
                 scores.extend_from_slice(distances);
                 self.distances.extend_from_slice(distances);
-                for (score, radius) in scores[start..].iter_mut().zip(radii) {
-                    let length = match measure {
-                        Measure::InnerProduct => 1.0,
-                        _ => score.abs().sqrt(),
-                    };
-                    *score = match radius.is_finite() {
-                        true => *score + radius * (scale * radius - weight * length),
-                        false => f32::NEG_INFINITY,
-                    };
-                }
+                model.predict_distances(&mut scores[start..], radii);
             },
         );
     }

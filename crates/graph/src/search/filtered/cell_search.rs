@@ -121,6 +121,8 @@ impl Graph {
     ) -> Option<Vec<SlotIndex>> {
         let (view, rows) = (self.read_view(query.pinned), self.read_rows(query.pinned));
         let (codes, members) = self.rank_cells(query, &view, SearchMethod::CodeScan, scratch)?;
+        let radius =
+            radius + (codes.quantizer).measure_offset_error(query.vector, &scratch.code.query);
         let (scan, goal) = (&mut scratch.cell_scan, CellGoal::Range(radius));
         let live_count = view.header.counts.live_count;
         scan.start_scan(&scratch.code.query, goal, live_count.into(), false);

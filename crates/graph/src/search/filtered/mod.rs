@@ -11,6 +11,7 @@ mod cell_search;
 mod cost;
 mod traversal;
 
+pub(super) use cell_order::MemberModel;
 pub(super) use cell_scan::CellScan;
 pub use cost::FilterSize;
 pub use traversal::TraversalLimits;
