@@ -8,6 +8,6 @@ Found by an independent tester (a model), whose part was stress.
 
 **Fix.** A pass remembers the schema version of its first step, and ends only the fields up to it. Later ones get another pass.
 
-**Cost.** A field that is added during a pass over its index waits for the end of that pass. Each record that changes the catalog still holds all of it.
+**Cost.** A field that is added during a pass over its index waits for the end of that pass.
 
 **Test.** `finish_a_backfill_while_every_batch_adds_a_field`.

@@ -44,8 +44,8 @@ fn follow_log(
                 && record.parent_hash == cursor.record_hash
             {
                 cursor = record.get_cursor(entry.index, compute_record_hash(&entry.record));
-                if let Some(catalog) = record.catalog {
-                    lineage = Arc::new(catalog.lineage.clone());
+                if let Some(new_lineage) = record.find_lineage() {
+                    lineage = Arc::new(new_lineage.clone());
                 }
             }
         }

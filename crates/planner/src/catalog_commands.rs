@@ -13,7 +13,7 @@ const MAX_INDEX_COUNT: usize = 1024;
 const MAX_ALIAS_COUNT: usize = 4096;
 /// A table takes 12 or more memory mappings, and Linux allows a process 65,530 by default.
 const MAX_TABLE_COUNT: usize = 2048;
-/// A record that changes the catalog carries all of it, and must leave space for documents.
+/// A record that changes the catalog may carry all of it, and must leave space for documents.
 const MAX_CATALOG_BYTES: usize = 32 << 20;
 
 impl BatchPlan<'_> {
@@ -22,7 +22,7 @@ impl BatchPlan<'_> {
         self.overlay.catalog.to_mut()
     }
 
-    /// Call it before the catalog gets `definition`. The record carries the whole catalog.
+    /// Call it before the catalog gets `definition`. The record may carry the whole catalog.
     fn charge_catalog(&mut self, definition: &IndexDefinition) {
         self.charge.record_bytes += count_encoded_bytes(definition);
         if !self.changes_indexes() {

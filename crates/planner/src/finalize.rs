@@ -15,7 +15,6 @@ use documents::EncodedChanges;
 use payload::pack_payload;
 use slots::{assign_slots, find_plan_index};
 use std::borrow::Cow;
-use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_model::{Position, Transaction};
 use vecgraft_state::pending::PendingRecords;
@@ -83,20 +82,22 @@ impl BatchPlan<'_> {
                 plan.cleared_slots = clearer.plan_step(state, &plan.table, &plan.list_inserts());
             }
         }
+        let mut header = Record {
+            cluster_version: self.overlay.catalog.cluster_version,
+            parent_hash: parent.record_hash,
+            position: self.position,
+            digests,
+            sweep_percent,
+            has_client_write: self.has_client_write,
+            clears_keyspace: self.overlay.is_flushed,
+            epoch_links_digest: self.begins_graph_epoch.then(|| state.sum_link_digests()),
+            ..Record::default()
+        };
+        if let Cow::Owned(catalog) = &self.overlay.catalog {
+            header.set_catalog(&state.catalog, catalog.clone());
+        }
         RecordDraft {
-            header: Record {
-                cluster_version: self.overlay.catalog.cluster_version,
-                parent_hash: parent.record_hash,
-                position: self.position,
-                digests,
-                sweep_percent,
-                has_client_write: self.has_client_write,
-                clears_keyspace: self.overlay.is_flushed,
-                epoch_links_digest: self.begins_graph_epoch.then(|| state.sum_link_digests()),
-                catalog: matches!(self.overlay.catalog, Cow::Owned(_))
-                    .then(|| Arc::new((*self.overlay.catalog).clone())),
-                ..Record::default()
-            },
+            header,
             parent_position: parent.position,
             changes,
             plans,
@@ -156,7 +157,7 @@ impl RecordDraft<'_> {
             .collect();
         (self.changes.iter()).for_each(|encoded| encoded.add_to_record(&mut record));
         if record.position == self.parent_position {
-            if record.catalog.is_none()
+            if !record.changes_catalog()
                 && record.changes.is_empty()
                 && record.patches.is_empty()
                 && record.table_changes.is_empty()

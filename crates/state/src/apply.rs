@@ -117,22 +117,26 @@ impl Store {
     ) -> Result<ApplyOutcome, ApplyError> {
         let mut cursor = self.get_cursor();
         let old_count = entries.partition_point(|(log_index, _)| *log_index <= cursor.log_index);
-        let decoded = decode_entries(&entries[old_count..], cursor.record_hash)?;
+        let mut decoded = decode_entries(&entries[old_count..], cursor.record_hash)?;
         let mut decoded_indexes = (decoded.iter().map(|entry| entry.cursor.log_index)).peekable();
         for (log_index, bytes) in entries {
             if decoded_indexes.next_if_eq(log_index).is_none() && !bytes.as_ref().is_empty() {
                 report_skipped(*log_index);
             }
         }
-        let mut remainder = &decoded[..];
+        let mut remainder = &mut decoded[..];
         while let [first, ..] = remainder {
+            let log_index = first.cursor.log_index;
+            (first.record.resolve_catalog(&self.state.read().catalog))
+                .map_err(|reason| ApplyError::Malformed { log_index, reason })?;
             if first.record.epoch_links_digest.is_some() {
                 // The record's graph mode depends on the digest of the complete graphs.
                 self.link_pending_nodes(pending_links)?;
             }
-            let run;
-            (run, remainder) = remainder.split_at(self.state.read().count_run_entries(remainder));
+            let run_length = self.state.read().count_run_entries(remainder);
+            let (run, later_entries) = remainder.split_at_mut(run_length);
             self.apply_run(run, pending_links, policy)?;
+            (run[0].record.catalog, remainder) = (None, later_entries);
             cursor = run[run.len() - 1].cursor;
             if pending_links.is_full() {
                 self.link_pending_nodes(pending_links)?;

@@ -1,4 +1,4 @@
-//! The replicated value that lists indexes, aliases and vector tables. Records overwrite it whole.
+//! The replicated value that lists indexes, aliases and vector tables.
 //!
 //! An index covers a document if a prefix matches and the document was written under a catalog
 //! version at or above the index's id. It contains the covered documents that do not exclude it.

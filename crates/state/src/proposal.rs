@@ -37,8 +37,9 @@ pub fn check_proposal(
     store: &Store,
     pending: &PendingRecords,
 ) -> Result<PendingRecord, ApplyError> {
-    let record = Record::decode_record(bytes).map_err(report_malformed)?;
+    let mut record = Record::decode_record(bytes).map_err(report_malformed)?;
     let state = store.lock_for_planning();
+    (record.resolve_catalog(&state.catalog)).map_err(report_malformed)?;
     let catalog = record.catalog.as_ref().unwrap_or(&state.catalog).clone();
     let tables = state.list_tables(&catalog, &store.options.vector_storage);
     check_structure(&record, &state, &tables, pending).map_err(report_malformed)?;

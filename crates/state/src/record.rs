@@ -3,7 +3,7 @@
 //! ```text
 //! record       = u8 format_version, u8 flags, u8 sweep_percent,
 //!                u64 parent_hash, u64 position, u64 × 3 digests,
-//!                [u64 epoch_links_digest] [string(catalog)]
+//!                [u64 epoch_links_digest] [string(catalog)] [string(catalog_change)]
 //!                varint(change_count) change* [varint(patch_count) string(patch)*]
 //!                varint(table_count) table_change*
 //! change       = varint(byte_count << 1 | is_delete) (document | key)
@@ -16,9 +16,11 @@
 //! document also overwrites the labels of all its nodes; a released node's label is cleared.
 //! The hash of a record covers `parent_hash`, so it identifies the whole history.
 
+mod catalog_change;
 mod output;
 mod patch;
 
+pub use catalog_change::CatalogChange;
 pub use patch::{DocumentPatch, MAX_PATCHED_DOCUMENT_BYTES};
 
 use crate::catalog::Catalog;
@@ -28,7 +30,8 @@ use output::RecordOutput;
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_model::{
-    ClusterVersion, Cursor, Digests, LaterFormatError, LogIndex, Position, SlotIndex, TableId,
+    ClusterVersion, Cursor, Digests, LaterFormatError, Lineage, LogIndex, Position, SlotIndex,
+    TableId,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -39,6 +42,8 @@ const HAS_CATALOG: u8 = 4;
 const LACKS_CLIENT_WRITE: u8 = 8;
 /// Never set before version 4.
 const HAS_PATCHES: u8 = 16;
+/// Never set before version 5.
+const HAS_CATALOG_CHANGE: u8 = 32;
 
 #[derive(Debug, Default)]
 pub struct Record<'a> {
@@ -58,6 +63,8 @@ pub struct Record<'a> {
     /// Set if the record begins a graph epoch: the link digest of the graphs that it was planned on.
     pub epoch_links_digest: Option<u64>,
     pub catalog: Option<Arc<Catalog>>,
+    /// Stands for `catalog` until `resolve_catalog` is called.
+    pub catalog_change: Option<Box<CatalogChange>>,
     /// Each key occurs at most once, here or in `patches`.
     pub changes: Vec<DocumentChange<'a>>,
     pub patches: Vec<DocumentPatch<'a>>,
@@ -127,7 +134,8 @@ impl<'a> Record<'a> {
             | (u8::from(self.epoch_links_digest.is_some()) * BEGINS_GRAPH_EPOCH)
             | (u8::from(self.catalog.is_some()) * HAS_CATALOG)
             | (u8::from(!self.has_client_write) * LACKS_CLIENT_WRITE)
-            | (u8::from(!self.patches.is_empty()) * HAS_PATCHES);
+            | (u8::from(!self.patches.is_empty()) * HAS_PATCHES)
+            | (u8::from(self.catalog_change.is_some()) * HAS_CATALOG_CHANGE);
         output
             .bytes
             .extend([self.cluster_version.0, flags, self.sweep_percent]);
@@ -144,6 +152,9 @@ impl<'a> Record<'a> {
         }
         if let Some(catalog) = &self.catalog {
             push_string(&mut output.bytes, &catalog.encode_catalog());
+        }
+        if let Some(change) = &self.catalog_change {
+            push_string(&mut output.bytes, &change.encode_change());
         }
         push_varint(&mut output.bytes, self.changes.len() as u64);
         for change in &self.changes {
@@ -189,9 +200,38 @@ impl<'a> Record<'a> {
         ClusterVersion::from_format_version(bytes.first().copied().unwrap_or(0)).map(drop)
     }
 
-    /// Returns whether an encoded record has a catalog.
+    /// Returns whether an encoded record changes the catalog.
     pub(crate) fn has_catalog(bytes: &[u8]) -> bool {
-        bytes.get(1).is_some_and(|flags| flags & HAS_CATALOG != 0)
+        bytes
+            .get(1)
+            .is_some_and(|flags| flags & (HAS_CATALOG | HAS_CATALOG_CHANGE) != 0)
+    }
+
+    /// Sets the catalog after this record, which follows `old`.
+    pub fn set_catalog(&mut self, old: &Catalog, new: Catalog) {
+        match new.cluster_version >= ClusterVersion::V5 {
+            true => self.catalog_change = Some(Box::new(CatalogChange::new(old, new))),
+            false => self.catalog = Some(Arc::new(new)),
+        }
+    }
+
+    pub fn changes_catalog(&self) -> bool {
+        self.catalog.is_some() || self.catalog_change.is_some()
+    }
+
+    /// Returns the lineage after this record, if it changes the catalog.
+    pub fn find_lineage(&self) -> Option<&Lineage> {
+        let changed_lineage = self.catalog_change.as_ref().map(|own| own.get_lineage());
+        changed_lineage.or(self.catalog.as_ref().map(|catalog| &catalog.lineage))
+    }
+
+    /// Replaces `catalog_change` by its result for `old`, the catalog after the parent. That can be far
+    /// larger than the record, so resolve one record at a time.
+    pub(crate) fn resolve_catalog(&mut self, old: &Catalog) -> Result<(), String> {
+        if let Some(change) = self.catalog_change.take() {
+            self.catalog = Some(Arc::new(change.build_catalog(old)?));
+        }
+        Ok(())
     }
 
     /// Checks the syntax. Whether the record fits a store is checked when it is applied.
@@ -206,7 +246,11 @@ impl<'a> Record<'a> {
         let [format_version, flags, sweep_percent] = take_array(input).ok_or_else(truncated)?;
         let cluster_version = ClusterVersion::from_format_version(format_version)
             .map_err(|error| error.to_string())?;
-        if format_version == 0 || flags >= 2 * HAS_PATCHES {
+        let last_flag = match cluster_version >= ClusterVersion::V5 {
+            true => HAS_CATALOG_CHANGE,
+            false => HAS_PATCHES,
+        };
+        if format_version == 0 || flags >= 2 * last_flag {
             return Err(format!(
                 "format_version {format_version} with flags {flags:#x} is invalid"
             ));
@@ -237,6 +281,11 @@ impl<'a> Record<'a> {
             let catalog_bytes = take_string(input).ok_or_else(truncated)?;
             let catalog = Catalog::decode_catalog(catalog_bytes, format_version)?;
             record.catalog = Some(Arc::new(catalog));
+        }
+        if flags & HAS_CATALOG_CHANGE != 0 {
+            let change_bytes = take_string(input).ok_or_else(truncated)?;
+            let change = CatalogChange::decode_change(change_bytes, cluster_version)?;
+            record.catalog_change = Some(Box::new(change));
         }
         let invalid_at =
             |input: &[u8]| format!("invalid data before offset {}", bytes.len() - input.len());

@@ -9,6 +9,7 @@ use crate::keyspace::KeyHash;
 use crate::record::Record;
 use crate::row_growth::SharedGrowth;
 use crate::store::{State, Store};
+use std::sync::Arc;
 use vecgraft_filter::growth::{
     VALUE_BYTES, bound_term_bytes, estimate_first_value_bytes, estimate_segment_bytes, has_terms,
 };
@@ -77,11 +78,14 @@ impl State {
         records: &[Record],
         mut shared: Option<&mut SharedGrowth>,
     ) -> usize {
-        let (mut catalog, mut byte_count) = (&self.catalog, 0);
+        let (mut catalog, mut byte_count) = (self.catalog.clone(), 0);
         for record in records {
-            catalog = record.catalog.as_ref().unwrap_or(catalog);
+            let changed_catalog = (record.catalog_change.as_ref())
+                .and_then(|change| change.build_catalog(&catalog).ok().map(Arc::new));
+            catalog = (changed_catalog.or_else(|| record.catalog.clone())).unwrap_or(catalog);
             for document in record.list_new_documents() {
-                byte_count += self.estimate_document_rows(catalog, document, shared.as_deref_mut());
+                byte_count +=
+                    self.estimate_document_rows(&catalog, document, shared.as_deref_mut());
             }
         }
         if catalog.schema_version != self.catalog.schema_version {

@@ -41,9 +41,11 @@ impl Store {
         let (mut run, mut resume_index) = (Vec::new(), None);
         let entry_bytes: usize = entries.iter().map(|(_, bytes)| bytes.len()).sum();
         let (mut patched_bytes, mut change_count, mut max_change_count) = (0, 0, 0);
-        for entry in decode_entries(entries, state.cursor.record_hash)? {
-            let (log_index, record) = (entry.cursor.log_index, &entry.record);
+        for mut entry in decode_entries(entries, state.cursor.record_hash)? {
+            let (log_index, record) = (entry.cursor.log_index, &mut entry.record);
             let malformed = |reason| ApplyError::Malformed { log_index, reason };
+            record.resolve_catalog(&state.catalog).map_err(malformed)?;
+            let record = &entry.record;
             check_header(record, &state.cursor, &state.catalog).map_err(malformed)?;
             let added_count = record.changes.len() + record.patches.len();
             if state.must_begin_run(record)

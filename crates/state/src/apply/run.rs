@@ -37,7 +37,7 @@ impl State {
                     && (self.find_table(change.table_id))
                         .is_some_and(|own| own.is_awaiting_codes()))
         };
-        record.catalog.is_some()
+        record.changes_catalog()
             || record.clears_keyspace
             || record.epoch_links_digest.is_some()
             || record.table_changes.iter().any(prepares_slots)

@@ -65,6 +65,10 @@ fn run_history(seed: u64) {
         last_version: (seed % 2 == 1).then_some(0),
     };
     history.restart_planner();
+    if seed % 4 >= 2 {
+        let maintenance = Maintenance::RaiseClusterVersion(ClusterVersion::RELEASED);
+        history.primary.run_batch(&[], &[maintenance]);
+    }
     for _ in 0..BATCH_COUNT {
         match history.random.random_range(0..40) {
             0 => history.fail_over(),

@@ -1,9 +1,6 @@
 """The log that changes of the catalog take."""
 
-import pytest
 
-
-@pytest.mark.xfail(reason="each record holds the whole catalog", raises=AssertionError, strict=True)
 def test_log_as_much_for_a_later_index_as_for_an_early_one(primary):
     log_bytes = []
     for number in range(100):
