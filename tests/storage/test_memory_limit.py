@@ -1,14 +1,17 @@
 """Nodes at their memory limit, and the space that deletes give back."""
 
 import os
+import random
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 import redis
+from memory_cgroups import join_cgroup
 from vector_load import create_index, delete_keys, write_vectors
 
 from harness import Cluster, Node, kill_nodes, skip_test, wait_for_convergence, wait_until
+from harness.search import execute_commands
 
 MIB = 1 << 20
 
@@ -224,3 +227,40 @@ def test_refuse_writes_before_the_cgroup_limit(
     if max_memory is None:
         node.restart().wait_until_serving()
     assert node.execute("DBSIZE") == len(keys)
+
+
+def test_refill_free_slots_while_the_process_is_short_of_memory(
+    small_cgroup: Path, cluster: Cluster
+) -> None:
+    node = join_cgroup(cluster.create_node(max_memory="1gb"), small_cgroup).start()
+    create_index(cluster.wait_for_primary(), "items")
+    keys = fill_node(node, "items")
+    delete_keys(node, keys[::2])
+    refilled_keys: list[str] = []
+
+    def is_refilled() -> bool:
+        refilled_keys.extend(write_vectors(node, f"items:new{len(refilled_keys)}", 1000))
+        return len(refilled_keys) > len(keys) // 4
+
+    wait_until(is_refilled, "writes to half of the free slots")
+
+
+@pytest.mark.parametrize(("index_count", "tag_count", "tag_bytes"), [(6, 4, 500), (1, 1, 5000)])
+def test_return_the_heap_pages_of_scattered_documents_and_terms(
+    primary: Node, index_count: int, tag_count: int, tag_bytes: int
+) -> None:
+    for number in range(index_count):
+        primary.execute("FT.CREATE", number, "SCHEMA", "tags", "TAG")
+    generator, key_count = (
+        random.Random(1),
+        240 * MIB // ((1 + index_count) * tag_count * tag_bytes),
+    )
+    keys = [str(number) for number in range(key_count)]
+    values = (
+        generator.randbytes(tag_count * tag_bytes // 2).hex(",", tag_bytes // 2) for _ in keys
+    )
+    execute_commands(primary, (("HSET", key, "tags", next(values)) for key in keys))
+    used_bytes, resident_bytes = get_used_bytes(primary), primary.read_memory_bytes("RssAnon")
+    delete_keys(primary, generator.sample(keys, key_count * 7 // 8))
+    max_bytes = resident_bytes - used_bytes * 2 // 5
+    wait_until(lambda: primary.read_memory_bytes("RssAnon") < max_bytes, "returned pages")

@@ -3,8 +3,9 @@
 //! Invariant: no entry has an empty posting list, so memory follows the live terms.
 
 use crate::postings::Postings;
-use crate::term::{Term, count_heap_bytes};
+use crate::term::{Term, TermBytes, count_heap_bytes};
 use crate::term_table::TermTable;
+use vecgraft_memory::{MAX_REALLOCATED_BYTES, ReallocationCursor};
 
 pub(crate) enum Insertion {
     NewTerm,
@@ -25,6 +26,7 @@ pub(crate) struct PostingTable {
     pub entries: TermTable,
     /// The heap bytes of all terms and posting lists.
     entry_bytes: usize,
+    reallocation_cursor: ReallocationCursor,
 }
 
 impl PostingTable {
@@ -71,7 +73,22 @@ impl PostingTable {
         }
         self.entry_bytes -= count_heap_bytes(term);
         self.entries.remove_term(number, hash);
+        (self
+            .reallocation_cursor
+            .advance_cursor(self.entries.term_count))
+        .for_each(|own| self.reallocate_entry(own as u32));
         Removal::Term(number)
+    }
+
+    fn reallocate_entry(&mut self, number: u32) {
+        let entry = self.entries.get_entry_mut(number);
+        if entry.term.spilled() && entry.term.len() <= MAX_REALLOCATED_BYTES {
+            entry.term = TermBytes::from_slice(&entry.term);
+        }
+        if let Postings::List(rows) = &mut entry.postings {
+            self.entry_bytes -= (rows.capacity() - rows.len()) * size_of::<u32>();
+            *rows = rows.to_vec();
+        }
     }
 
     /// Returns an estimate, in constant time.

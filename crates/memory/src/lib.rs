@@ -8,6 +8,7 @@ mod buffer;
 mod huge_pages;
 mod process;
 mod read_meter;
+mod reallocation;
 pub mod reply_budget;
 mod reservation;
 mod row_table;
@@ -22,6 +23,7 @@ pub use process::{
     get_process_memory_limit, get_spare_memory_bytes, get_tmpfs_bytes, measure_free_memory,
     set_process_memory_limit, set_tmpfs_bytes,
 };
+pub use reallocation::{MAX_REALLOCATED_BYTES, ReallocationCursor};
 pub use reservation::{MemoryReservation, has_process_capacity};
 pub use row_table::{
     CONTIGUOUS_ROW_COUNT, RowTable, prefetch_bytes, prefetch_cache_line, prefetch_to_second_level,

@@ -27,6 +27,10 @@ const MEMORY_MODE_DATA_SHARE: f64 = 0.85;
 const DISK_MODE_DATA_SHARE: f64 = 0.7;
 /// The unused parts of small tables' huge pages may take the data limit divided by this.
 const HUGE_PAGE_DIVISOR: u64 = 32;
+/// Steady churn leaves free slots of less than the resident memory divided by this.
+const CHURN_SLOT_DIVISOR: u64 = 16;
+/// Beside more free slots, writes may take the spare memory divided by this, in case they fill none.
+const LENT_SPARE_DIVISOR: u64 = 2;
 /// Short enough that the spare memory covers the growth between two polls.
 const RESIDENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -106,6 +110,13 @@ fn measure_tmpfs_space() -> u64 {
         .saturating_sub(vecgraft_store::get_spare_memory_bytes() / 2)
 }
 
+/// Scattered deletes of vectors free slots but no page. Writes that fill those slots add no memory.
+fn count_refillable_bytes(server: &Server, resident_bytes: u64) -> u64 {
+    server.node.get_serving_store().map_or(0, |store| {
+        (store.get_reusable_bytes()).saturating_sub(resident_bytes / CHURN_SLOT_DIVISOR)
+    })
+}
+
 /// Makes the node refuse new data while the process is close to being killed. That covers memory
 /// that no limit counts, and a `--max-memory` that the machine cannot honor.
 pub async fn watch_resident_memory(server: Arc<Server>) {
@@ -118,7 +129,11 @@ pub async fn watch_resident_memory(server: Arc<Server>) {
             update_tmpfs_bytes();
         }
         let resident_bytes = machine::read_resident_bytes() + vecgraft_store::get_tmpfs_bytes();
-        let is_short = resident_bytes > total_bytes - spare_bytes;
+        let excess_bytes = resident_bytes.saturating_sub(total_bytes - spare_bytes);
+        let is_short = excess_bytes > 0
+            && excess_bytes
+                > count_refillable_bytes(&server, resident_bytes)
+                    .min(spare_bytes / LENT_SPARE_DIVISOR);
         server.node.set_memory_shortage(is_short.then(|| {
             format!(
                 "the process uses {resident_bytes} of the {total_bytes} bytes of its machine or cgroup"

@@ -4,7 +4,7 @@
 //! class's last cell into it, so memory follows the live bytes even when document sizes drift.
 //! Each cell starts with the index of the slot that refers to it, so that the slot can be updated.
 
-use vecgraft_memory::Buffer;
+use vecgraft_memory::{Buffer, MAX_REALLOCATED_BYTES, ReallocationCursor};
 
 const OWNER_BYTES: usize = 4;
 /// Larger cells are separate heap allocations.
@@ -22,6 +22,7 @@ pub struct CellAddress {
 pub struct Arena {
     classes: Vec<Buffer<u8>>,
     large_cells: Vec<Box<[u8]>>,
+    reallocation_cursor: ReallocationCursor,
     memory_bytes: usize,
 }
 
@@ -104,6 +105,10 @@ impl Arena {
             &cells[cell_index * cell_bytes..]
         } else {
             self.memory_bytes -= self.large_cells.swap_remove(cell_index).len();
+            let indexes = (self.reallocation_cursor).advance_cursor(self.large_cells.len());
+            (self.large_cells[indexes].iter_mut())
+                .filter(|cell| cell.len() <= MAX_REALLOCATED_BYTES)
+                .for_each(|cell| *cell = cell.clone());
             self.large_cells.get(cell_index)?
         };
         moved_cell.first_chunk().copied().map(u32::from_le_bytes)
