@@ -17,7 +17,12 @@ larger than the cgroup never returns. `BlockFile`, which writes them all, now re
 and recovered after `FLUSHALL`. The sixth had filled its memory with the log of 4 MiB documents, and was killed in its redo, in both of two runs.
 The stream had filled the memory that the redo had yet to take. Such a redo now stops before it is killed, and the node syncs once the data fit (`test_restart_a_replica_whose_log_has_filled_a_tmpfs`).
 The test still killed the replica in one of seven runs, after its verification. So the check now precedes every batch, and the log's unsynced entries on a tmpfs take 1/8 of the spare memory, where they could take 256 MiB.
-A voter that reaches no primary still goes on, because the estimate is high and it may have the only copy.
+
+**Voters without a primary** were still killed in such a redo. Any node now stops it before 1/8 of the spare memory is left, names the sizes and keeps its files
+(`test_keep_the_only_copy_on_a_tmpfs_whose_log_leaves_no_memory_for_it`). The margin is a third of a replica's, because the node may have the only copy.
+
+**The restart test.** Its first form restarted a replica with 528 MiB of documents and as much log in 1 GiB, and expected it to serve, which no node can.
+`test_restart_a_replica_that_has_followed_the_stream_on_a_tmpfs` restores that sequence: with half of the documents the replica must serve, and with all it must survive and serve after a delete.
 
 **Cost.** Such a node reads `memory.stat` or `/proc/meminfo` for each measurement of its free space, and each write that grows a file. Other nodes do not.
 

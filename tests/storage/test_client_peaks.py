@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import subprocess
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,7 @@ import pytest
 import redis
 from memory_cgroups import create_cgroups, join_cgroup
 
-from harness import Cluster, wait_until
+from harness import Cluster, Node, wait_until
 from harness.raw_client import ErrorReply, RawClient, encode_request
 
 MIB = 1 << 20
@@ -22,6 +23,10 @@ CLIENT_COUNT = 24
 def cgroup() -> Iterator[Path]:
     with create_cgroups(1, 1024 * MIB) as paths:
         yield paths[0]
+
+
+def get_detail(node: Node) -> str:
+    return node.get_info("all").get("detail", "")
 
 
 @pytest.mark.parametrize("max_memory", [None, "750mb"])
@@ -113,6 +118,46 @@ def test_survive_a_checkpoint_of_a_replica_on_a_tmpfs(cgroup: Path, cluster: Clu
         assert replica.execute("DBSIZE") == 132
 
 
+@pytest.mark.parametrize("document_count", [64, 132])
+def test_restart_a_replica_that_has_followed_the_stream_on_a_tmpfs(
+    cgroup: Path, cluster: Cluster, document_count: int
+) -> None:
+    """132 documents and their log exceed the cgroup, so that replica serves only after a delete."""
+    primary = cluster.start_primary(max_memory="2gb")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as stack:
+        replica = join_cgroup(cluster.create_node(data_dir=directory), cgroup)
+        stack.callback(replica.kill)
+        replica.start(replica_of=primary.address).wait_until_serving()
+        for number in range(document_count):
+            primary.execute("HSET", number, "f", b"x" * (4 * MIB))
+        if document_count == 64:
+            replica.wait_until_serving(primary.get_position()).restart()
+        else:
+            wait_until(lambda: "on a tmpfs" in get_detail(replica), "a full log")
+            replica.restart()
+            primary.execute("DEL", *range(64, document_count))
+        assert replica.wait_until_serving(primary.get_position()).execute("DBSIZE") == 64
+
+
+def test_keep_the_only_copy_on_a_tmpfs_whose_log_leaves_no_memory_for_it(
+    cgroup: Path, cluster: Cluster
+) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as stack:
+        node = join_cgroup(cluster.create_node(data_dir=directory, max_memory="1gb"), cgroup)
+        stack.callback(node.kill)
+        cluster.wait_for_primary([node.start()]).execute("FT.CREATE", "i", "SCHEMA", "f", "TAG")
+        for number in range(40):
+            node.execute("HSET", number, "f", random.Random(number).randbytes(1 << 18).hex(",", 4))
+        node.kill()
+        filler_path = Path(directory, "filler")
+        fill_command = [*node.command_prefix, "fallocate", "-l", str(850 * MIB), filler_path]
+        subprocess.run(fill_command, check=True)
+        node.start()
+        wait_until(lambda: "files on a tmpfs" in get_detail(node), "the sizes")
+        filler_path.unlink()
+        assert node.restart().wait_until_serving().execute("DBSIZE") == 40
+
+
 def test_restart_a_replica_whose_log_has_filled_a_tmpfs(cgroup: Path, cluster: Cluster) -> None:
     """The data and their files do not fit together, so it serves again after a delete."""
     primary = cluster.start_primary(max_memory="2gb")
@@ -125,7 +170,7 @@ def test_restart_a_replica_whose_log_has_filled_a_tmpfs(cgroup: Path, cluster: C
             primary.execute("HSET", number, "f", b"x" * (4 * MIB))
         for _ in range(2):
             replica.start()
-            wait_until(lambda: "bytes" in replica.get_info("all").get("detail", ""), "the sizes")
+            wait_until(lambda: "bytes" in get_detail(replica), "the sizes")
             replica.kill()
         primary.execute("DEL", *range(10, 160))
         assert replica.start().wait_until_serving(primary.get_position()).execute("DBSIZE") == 10

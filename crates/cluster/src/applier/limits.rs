@@ -111,6 +111,18 @@ fn find_excess_growth(store: &Store, entries: &[LogEntry], margin_bytes: u64) ->
     store.find_excess_growth(entries.iter().map(|entry| &entry.record[..]), free_bytes)
 }
 
+/// Fails if the node has files on a tmpfs, and `entries` would leave less than `margin_bytes` of memory.
+fn check_tmpfs_margin(store: &Store, entries: &[LogEntry], margin_bytes: u64) -> Outcome<()> {
+    let file_bytes = get_tmpfs_bytes();
+    if file_bytes == 0 || find_excess_growth(store, entries, margin_bytes).is_none() {
+        return Ok(());
+    }
+    let used_bytes = store.get_memory_bytes();
+    let sizes =
+        format!("the data use {used_bytes} bytes of memory, and files on a tmpfs {file_bytes}");
+    Err(report_memory_excess(store, &sizes))
+}
+
 fn report_memory_excess(store: &Store, sizes: &str) -> Event {
     let position = store.get_cursor().position;
     let reason = format!("the node stopped at position {position}: {sizes}");
@@ -149,8 +161,10 @@ impl Applier {
     }
 
     /// Fails if redoing `entries` would get the process killed, whatever the node's role. The store
-    /// then has more than any node admits under the present limit.
+    /// then has more than any node admits under the present limit, or files on a tmpfs leave no memory.
     pub(super) fn check_redo_memory(&self, store: &Store, entries: &[LogEntry]) -> Outcome<()> {
+        // The node may have the only copy, so it stops later than in `check_tmpfs_growth`.
+        check_tmpfs_margin(store, entries, get_spare_memory_bytes() / 8)?;
         let used_bytes = store.get_used_bytes();
         let is_excessive = used_bytes
             > self
@@ -169,23 +183,15 @@ impl Applier {
 
     /// Fails if files on a tmpfs have taken the memory that `entries` need, and the node can sync again.
     fn check_tmpfs_growth(&self, store: &Store, entries: &[LogEntry]) -> Outcome<()> {
-        let (context, file_bytes) = (&self.context, get_tmpfs_bytes());
         let can_sync = || {
-            context.get_role() == Role::ReadReplica
-                || (self.state != State::Serving && context.topology.get_primary().is_some())
+            self.context.get_role() == Role::ReadReplica
+                || (self.state != State::Serving && self.context.topology.get_primary().is_some())
         };
-        // Files leave half of the spare memory, which the entries that fitted last may use in part.
-        let margin_bytes = get_spare_memory_bytes() / 8 * 3;
-        if file_bytes == 0
-            || !can_sync()
-            || find_excess_growth(store, entries, margin_bytes).is_none()
-        {
-            return Ok(());
+        match get_tmpfs_bytes() > 0 && can_sync() {
+            // Files leave half of the spare memory, which the entries that fitted last may use in part.
+            true => check_tmpfs_margin(store, entries, get_spare_memory_bytes() / 8 * 3),
+            false => Ok(()),
         }
-        let used_bytes = store.get_memory_bytes();
-        let sizes =
-            format!("the data use {used_bytes} bytes of memory, and files on a tmpfs {file_bytes}");
-        Err(report_memory_excess(store, &sizes))
     }
 
     fn describe_sizes(&self, used_bytes: u64) -> String {
