@@ -134,6 +134,27 @@ class LimitLoad:
             yield ("FT.SEARCH", name, "*", "SORTBY", "n", "LIMIT", 990_000, 10_000)
             yield ("FT.SEARCH", name, "*", "SORTBY", "body", "LIMIT", 0, 10_000, "RETURN", 1, "v")
 
+    def read_large_results(self) -> Iterable[Command]:
+        name = self.random.choice(["text", "tenant0", "tenant1", "second0", "second1"])
+        count = self.random.choice([10, 10_000, 1_000_000])
+        parameters = ("PARAMS", 2, "q", self.random.choice(self.vectors), "DIALECT", 2)
+        words = "|".join(self.format_words(200).split())
+        searches: list[Command] = [
+            (f"*=>[KNN {count} @v $q]", "LIMIT", 0, count, *parameters),
+            (f"@n:[100 inf]=>[KNN {count} @v $q]", "NOCONTENT", "LIMIT", 0, count, *parameters),
+            ("@v:[VECTOR_RANGE 1e9 $q]", "RETURN", 1, "n", "LIMIT", 0, count, *parameters),
+            (f"@body:({words})", "WITHSCORES", "LIMIT", 0, count),
+        ]
+        aggregations = [
+            "GROUPBY 1 @n REDUCE TOLIST 1 @body",
+            "LOAD 1 @__key GROUPBY 1 @__key REDUCE QUANTILE 2 @n 0.5",
+            f"LOAD * SORTBY 2 @n DESC MAX {count}",
+        ]
+        commands = [("FT.SEARCH", name, *search) for search in searches]
+        commands += [("FT.AGGREGATE", name, "*", *steps.split()) for steps in aggregations]
+        commands += [("KEYS", "*"), *(("HGETALL", key) for key in self.choose_keys()[:2])]
+        return self.random.sample(commands, 2)
+
     def has_met_limit(self) -> bool:
         return any(kind.startswith("OutOfMemoryError") for kind in self.reply_counts)
 

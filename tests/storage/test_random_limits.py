@@ -1,11 +1,12 @@
 """Three voters and a replica under a seeded random load that keeps them at their limits.
 
-The long form has default limits, 1 GiB cgroups and small file systems, which need root. It runs for
-VECGRAFT_LIMIT_TEST_SECONDS, if that is set. VECGRAFT_LIMIT_TEST_SEED chooses the load. With `-s`
-both forms print the memory peaks.
+The long form has default limits, 1 GiB cgroups and small file systems, which need root. It adds a
+router, backups and concurrent large reads, and runs for VECGRAFT_LIMIT_TEST_SECONDS, if that is
+set. VECGRAFT_LIMIT_TEST_SEED chooses the load. With `-s` both forms print the memory peaks.
 """
 
 import contextlib
+import copy
 import itertools
 import os
 import random
@@ -13,6 +14,7 @@ import shutil
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -21,12 +23,14 @@ from limit_load import MIB, LimitLoad
 from memory_cgroups import create_cgroups, join_cgroup
 
 from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness.router import create_router
 
 CGROUP_BYTES = 1024 * MIB
 DISK_BYTES = 1400 * MIB
 MIN_SECONDS = float(os.environ.get("VECGRAFT_LIMIT_TEST_SECONDS", 0))
 SEED = int(os.environ.get("VECGRAFT_LIMIT_TEST_SEED", 1))
 RECOVERY_TIMEOUT_S = 120
+READER_COUNT = 6
 SHORT_DIVISOR = 8
 SHORT_ACTION_COUNT = 60
 SHORT_DATA_BYTES = 64 * MIB
@@ -38,7 +42,7 @@ PROCESS_BYTES = 256 * MIB
 
 @pytest.fixture
 def cgroups() -> Iterator[list[Path]]:
-    with create_cgroups(4, CGROUP_BYTES) as paths:
+    with create_cgroups(5, CGROUP_BYTES) as paths:
         yield paths
 
 
@@ -89,20 +93,48 @@ def restart_node(load: LimitLoad, nodes: list[Node]) -> None:
     node.start()
 
 
-def run_actions(cluster: Cluster, nodes: list[Node], load: LimitLoad) -> Iterator[int]:
+def start_backup(load: LimitLoad, nodes: list[Node]) -> None:
+    """Replaces the repository by a new backup of one node, unless a backup is running."""
+    if all(node.get_info("backup")["backup_state"] != "running" for node in nodes):
+        shutil.rmtree(str(nodes[0].flags["backup_url"]), ignore_errors=True)
+        load.send_commands(load.random.choice(nodes), [("BACKUP.START",)])
+
+
+@contextlib.contextmanager
+def read_concurrently(load: LimitLoad, nodes: list[Node]) -> Iterator[None]:
+    readers = [copy.copy(load) for _ in range(READER_COUNT)]
+    node = load.random.choice(nodes)
+    with ThreadPoolExecutor(READER_COUNT) as pool:
+        futures = [
+            pool.submit(own.send_commands, node, load.read_large_results()) for own in readers
+        ]
+        yield
+    for future in futures:
+        future.result()
+
+
+def run_actions(
+    cluster: Cluster, nodes: list[Node], load: LimitLoad, router: Node | None = None
+) -> Iterator[int]:
     """Starts the nodes, and yields after each action how many have followed the first refusal."""
     voters = cluster.start_group(nodes[:3])
     nodes[3].start(replica_of=",".join(voter.address for voter in voters))
     load.send_commands(voters[0], load.create_indexes())
+    processes = nodes + ([router.start()] if router else [])
     count_at_limit = 0
     for action_count in itertools.count(1):
         action = load.choose_action()
         primary = cluster.wait_for_primary(voters, RECOVERY_TIMEOUT_S)
-        load.send_commands(primary, action())
+        if router:
+            start_backup(load, nodes)
+            with read_concurrently(load, processes):
+                load.send_commands(load.random.choice([primary, router]), action())
+        else:
+            load.send_commands(primary, action())
         if action_count % 5 == 0:
             load.send_commands(load.random.choice(nodes), load.read_deep_pages())
-        assert all(node.is_running() for node in nodes), f"an exit after {action.__name__}"
-        peak_mibs = [node.read_memory_bytes("VmHWM") // MIB for node in nodes]
+        assert all(node.is_running() for node in processes), f"an exit after {action.__name__}"
+        peak_mibs = [node.read_memory_bytes("VmHWM") // MIB for node in processes]
         count_at_limit += load.has_met_limit()
         print(f"{action_count} {action.__name__}: {peak_mibs=} {load.was_refused=}", flush=True)
         yield count_at_limit
@@ -148,11 +180,13 @@ def test_stay_within_the_limits_under_a_random_load(cluster: Cluster, vector_sto
 def test_survive_a_random_load_at_the_limits(
     cgroups: list[Path], disks: list[Path], cluster: Cluster, vector_storage: str
 ) -> None:
-    nodes = [cluster.create_node(vector_storage=vector_storage, data_dir=d / "data") for d in disks]
-    for node, cgroup in zip(nodes, cgroups, strict=True):
+    flags = {"vector_storage": vector_storage, "backup_url": cluster.directory / "repository"}
+    nodes = [cluster.create_node(data_dir=disk / "data", **flags) for disk in disks]
+    router = create_router(cluster, *nodes)
+    for node, cgroup in zip([*nodes, router], cgroups, strict=True):
         join_cgroup(node, cgroup)
     load, deadline = LimitLoad(SEED), time.monotonic() + MIN_SECONDS
-    for count_at_limit in run_actions(cluster, nodes, load):
+    for count_at_limit in run_actions(cluster, nodes, load, router):
         if count_at_limit > 0 and time.monotonic() > deadline:
             break
     print(load.reply_counts)
