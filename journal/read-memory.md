@@ -46,3 +46,7 @@ in 60 alternating rounds of 500 requests on 8,000 × 32:
 
 That is too noisy to show 3%. In a profile of the `KNN` searches, the allocator's entry points and the counters had under 0.5% of the samples. The largest increase of
 `HGET` is in `memmove`, probably of results through the meter's closures. The machine counts no instructions, and a node does not start under Valgrind.
+
+Later runs gave 1 to 2% for [writes](write-cpu.md), and 3 to 5% for a [pipelined `HGET`](filter-matches.md), which is above the aim of 3%. Each read saves, installs and restores
+its meter, and each allocation updates a counter. That is a fixed 0.1 µs, in a command of 1.8 µs and in a search of hundreds. Exempting `HGET` would save it, but its value can have 64 MiB, and
+an exempt command is the kind of site that this design was meant to end.

@@ -63,5 +63,5 @@ There, short codes lose up to 0.013 of the recall, and 0.967 was the least. A re
 - **The cells say little about far matches.** An opposed filter of 20% reads about 500,000 of its 3.85M matches: 13,000 pages, or 15 MB. At 4.6 to 10 ns a line that alone is 1.1 to 2.3 ms.
 - **Random lines cost more than the pages:** about 20,000 survivors and members of sparse pages, two lines each, and 30,000 link targets. Pages were a sixth of the time.
 - **The scan of all cells is linear**, and within 1.2 times of the bare loop: 360 MB at 19.25M. By calculation, half of the signs would do for an ordinary query, and not for a far one.
-- A new quantizer encodes all short codes within one `apply`. That was not timed.
+- A new quantizer was thought to encode all short codes within one `apply`. It encodes none: the switch removes every centroid, and a cell is encoded with its next one.
 - The NEON kernel has not been run.

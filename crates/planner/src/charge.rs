@@ -29,8 +29,8 @@ const LINK_EDIT_BYTES: usize = 312;
 const KEY_MEMORY_BYTES: usize = 64;
 /// A slot's label, checksum and state.
 const SLOT_MEMORY_BYTES: usize = 24;
-/// The most links, and the longest code.
-const GRAPH_MEMORY_BYTES: usize = 256 + 384;
+/// The most links, the longest code, and its short code with the cell and the sketches of its slot.
+const GRAPH_MEMORY_BYTES: usize = 256 + 384 + 216;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Charge {
