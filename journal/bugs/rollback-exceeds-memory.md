@@ -1,11 +1,29 @@
-# A rollback to 0.4.0 can exceed the memory
+# A rollback to 0.4.0 exceeded the memory
 
-Found by an independent tester (a model) of memory. Open.
+Found by an independent tester (a model) of memory.
 
-**How it shows.** Before `UPGRADE FINALIZE`, a node in 1 GiB admitted 3.4 times as many short `TEXT` values as 0.4.0 does. After a rollback, 0.4.0 was killed at every start. The files stay intact, and the newer release starts on them.
+**How it showed.** Before `UPGRADE FINALIZE`, a node in 1 GiB admitted 3.4 times as many short `TEXT` values as 0.4.0 does. After a rollback, 0.4.0 was killed at every start.
 
-**Cause.** [Filter indexes](../filter-memory.md) now take less memory, and the limit counts only that.
+**Cause.** [Filter indexes](../filter-memory.md) now take less memory, and the limit counted only that.
 
-**Untried.** Until the upgrade is finalized, the limit could count the sizes of 0.4.0. That would refuse all writes to the data of 0.3.0 that 0.4.0 could not hold.
+**Fix.** While the cluster version is 4, the primary estimates what its filter indexes would take in 0.4.0 (`filter/src/version_4_size.rs`), and counts the difference toward `--max-memory`, less 1/16 of that.
+The `OOM` reply names those bytes and `UPGRADE FINALIZE`. The estimate uses the counts that each field has anyway, and 32 terms of each table. It is renewed when the records since the last one could have reached the limit.
 
-**Test.** None, because it needs a binary of 0.4.0.
+| Data, at 4 shards | `used_memory` now, MiB | Estimate | 0.4.0 |
+|---|---|---|---|
+| 100,000 with 10 of 200 one-word fields | 77 | 170 | 169 |
+| The same at 48 shards; with a vector | 77; 42 | 168; 106 | 174; 107 |
+| 200,000 with 2 of 200 tags | 44 | 79 | 77 |
+| 100,000 with 5 of 200 numbers | 20 | 29 | 31 |
+| 10,000 texts of 200 words | 95 | 135 | 129 |
+| 50 indexes of 100 mostly empty fields | 44 | 301 | 288 |
+| 10 indexes at 256 shards | 89 | 178 | 176 |
+
+Data of 0.3.0 can be beyond that limit from the start, and no rollback to 0.4.0 is possible for them. So a primary that begins with an estimate above 5/4 of the limit counts only its own sizes.
+
+**Rejected.** One factor for all filter indexes: the true ratio is between 1 and 6.5. Counting the old sizes in each update would slow every write of every cluster.
+Finalizing an upgrade from 0.3.0 by itself would break the rule that only `UPGRADE FINALIZE` raises the version.
+
+**Cost.** Until it is finalized, a cluster holds only what 0.4.0 would, also if it comes from 0.3.0 and is below that exemption.
+
+**Test.** `crates/store/src/tests/rollback_limit.rs`, with sizes that 0.4.0 reported.

@@ -89,7 +89,7 @@ impl Drop for ExtensionCharge {
 pub(crate) struct Column<Atomic: Element, const DENSE_SPACING: u32 = 3> {
     dense: Arc<[Atomic]>,
     sparse: SparseValues<Atomic::Value>,
-    value_count: u32,
+    pub value_count: u32,
     /// One more than the highest offset that ever had a value.
     end_offset: u32,
     /// The offsets that the array must cover. It never decreases.

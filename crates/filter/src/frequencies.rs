@@ -24,7 +24,7 @@ pub(crate) const MAX_LENGTH: usize = u16::MAX as usize;
 #[derive(Default)]
 pub(crate) struct Repeats {
     /// From level 1 on.
-    levels: Vec<PostingTable>,
+    pub levels: Vec<PostingTable>,
     /// The occurrences beyond the last level, by the term's hash and the row.
     excess_counts: HashMap<(u64, u32), u32>,
 }

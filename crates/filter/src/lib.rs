@@ -48,6 +48,7 @@ mod term_table;
 mod text_terms;
 mod tokenizer;
 mod update;
+mod version_4_size;
 mod vocabulary;
 mod word_order;
 

@@ -99,7 +99,7 @@ struct BoundUsage {
 #[derive(Default)]
 pub(crate) struct BlockBounds {
     /// By block: one more than the index of its bound.
-    numbers: Column<AtomicU16>,
+    pub numbers: Column<AtomicU16>,
     bounds: Vec<SortPrefix>,
     /// Parallel to `bounds`.
     usages: Vec<BoundUsage>,
@@ -199,7 +199,7 @@ impl BlockBounds {
 
 /// The bounds of a TAG or TEXT field in ascending and in descending order.
 #[derive(Default)]
-pub(crate) struct ValueBounds([BlockBounds; 2]);
+pub(crate) struct ValueBounds(pub [BlockBounds; 2]);
 
 impl ValueBounds {
     /// `prefix` is that of the ascending order.

@@ -47,11 +47,11 @@ impl PostingEdit {
 pub(crate) struct TermIndex {
     /// A fingerprint rejects most documents with one memory read, where a posting list takes about eight.
     fingerprints: Column<AtomicU16>,
-    table: PostingTable,
-    vocabulary: Vocabulary,
+    pub table: PostingTable,
+    pub vocabulary: Vocabulary,
     pub bounds: ValueBounds,
     /// If false, the following fields stay empty.
-    is_text: bool,
+    pub is_text: bool,
     pub word_orders: WordOrders,
     pub repeats: Repeats,
     pub lengths: Lengths,

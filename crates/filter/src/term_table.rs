@@ -44,7 +44,7 @@ fn compute_tag(hash: u64) -> u32 {
 #[derive(Default)]
 pub(crate) struct TermTable {
     buckets: Vec<Bucket>,
-    term_count: usize,
+    pub term_count: usize,
     chunks: Vec<Vec<TermEntry>>,
 }
 

@@ -66,7 +66,7 @@ pub(crate) struct WordOrders {
     pairs: Column<AtomicU16>,
     quadruples: Column<AtomicU32>,
     /// Column `n` has chunk `n` of the hashes of each row that has that many.
-    chunks: Vec<Column<AtomicU64>>,
+    pub chunks: Vec<Column<AtomicU64>>,
 }
 
 impl WordOrders {

@@ -22,6 +22,7 @@ mod payload_prefetch;
 mod payload_tables;
 mod payload_upgrade;
 mod record_size;
+mod rollback_limit;
 mod speculation;
 mod sweep;
 mod table_plan;

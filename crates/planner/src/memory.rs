@@ -11,6 +11,7 @@
 
 use crate::charge::Charge;
 use crate::record_size::MAX_BATCH_BYTES;
+use crate::rollback_limit::RollbackLimit;
 use crate::training::get_training_bytes;
 use crate::{BatchPlan, Planner};
 use std::collections::VecDeque;
@@ -71,6 +72,8 @@ pub(crate) struct MemoryUse {
     pub used_bytes: u64,
     /// The part of `used_bytes` that pending records may add.
     pending_bytes: u64,
+    /// The part of `used_bytes` that only the former release would take.
+    rollback_bytes: u64,
     pub limit_bytes: u64,
     /// What the process may still take.
     pub free_bytes: u64,
@@ -122,7 +125,14 @@ impl MemoryUse {
 
     pub fn describe_use(self) -> String {
         let (used_bytes, limit_bytes) = (self.used_bytes, self.limit_bytes);
-        format!("the store uses {used_bytes} bytes and its memory limit is {limit_bytes} bytes")
+        let rollback_text = match self.rollback_bytes {
+            0 => String::new(),
+            bytes => format!(", of which {bytes} are kept for a rollback until UPGRADE FINALIZE,"),
+        };
+        format!(
+            "the store uses {used_bytes} bytes{rollback_text} and its memory limit is \
+             {limit_bytes} bytes"
+        )
     }
 
     pub fn is_growth_paused(self) -> bool {
@@ -175,7 +185,8 @@ impl BatchPlan<'_> {
         let state = self.overlay.state;
         self.memory.used_bytes = state.keyspace.get_memory_bytes() as u64
             + count_table_bytes(self.store, state)
-            + self.memory.pending_bytes;
+            + self.memory.pending_bytes
+            + self.memory.rollback_bytes;
     }
 
     /// Returns whether the peak exceeds `percent` of its limit.
@@ -259,9 +270,9 @@ impl BatchPlan<'_> {
         let check_charge = |batch: &Self| {
             if adds_data && !batch.memory.has_growth_capacity(batch.charge.growth_bytes) {
                 return Err(CommandError::OutOfMemory(format!(
-                    "the write adds {} or more bytes to the store, which uses {} bytes and has a \
-                     memory limit of {} bytes; it was not applied",
-                    batch.charge.growth_bytes, batch.memory.used_bytes, batch.memory.limit_bytes
+                    "the write adds {} or more bytes, but {}; it was not applied",
+                    batch.charge.growth_bytes,
+                    batch.memory.describe_use()
                 )));
             }
             batch.check_peak(batch.charge)
@@ -293,6 +304,7 @@ pub(crate) struct MemoryEstimator {
     is_growth_paused: bool,
     node_limits: NodeLimits,
     used_allowance_bytes: u64,
+    rollback_limit: RollbackLimit,
     /// The position, the size and the charge of each pending record.
     pending_charges: VecDeque<(Position, usize, Charge)>,
 }
@@ -306,9 +318,12 @@ impl MemoryEstimator {
         let (limits, pending) = (self.node_limits, self.sum_pending_charges(state));
         let pending_bytes = pending.growth_bytes as u64;
         let reserve_bytes = (get_process_memory_limit() / RESERVE_DIVISOR).min(MAX_RESERVE_BYTES);
+        let rollback_bytes = self.rollback_limit.get_added_bytes(state);
         MemoryUse {
-            used_bytes: keyspace_bytes + count_table_bytes(store, state) + pending_bytes,
+            used_bytes: (keyspace_bytes + count_table_bytes(store, state))
+                + (pending_bytes + rollback_bytes),
             pending_bytes,
+            rollback_bytes,
             can_write_vectors: !self.is_growth_paused
                 || (state.tables.iter()).all(|table| table.vectors.get_write_failure().is_none()),
             limit_bytes: match self.is_growth_paused {
@@ -333,6 +348,9 @@ impl MemoryEstimator {
             .unwrap_or_else(|| {
                 let keyspace_bytes = state.keyspace.get_memory_bytes() as u64;
                 (self.keyspace_bytes, self.unmeasured_bytes) = (Some(keyspace_bytes), 0);
+                let used_bytes = keyspace_bytes + count_table_bytes(store, state);
+                let limit_bytes = store.options.memory_limit_bytes;
+                (self.rollback_limit).update_estimate(state, used_bytes, limit_bytes);
                 self.add_tables(store, state, keyspace_bytes)
             })
     }
@@ -346,8 +364,9 @@ impl MemoryEstimator {
     /// Call it when the oldest pending record is applied or abandoned.
     pub fn pop_record(&mut self) {
         let (_, record_bytes, charge) = self.pending_charges.pop_front().unwrap_or_default();
-        self.unmeasured_bytes += MAX_GROWTH_FACTOR * record_bytes as u64;
-        self.unmeasured_bytes += charge.growth_bytes as u64;
+        let max_growth_bytes = MAX_GROWTH_FACTOR * record_bytes as u64 + charge.growth_bytes as u64;
+        self.unmeasured_bytes += max_growth_bytes;
+        self.rollback_limit.count_growth(max_growth_bytes);
     }
 
     pub fn push_record(&mut self, position: Position, record_bytes: usize, charge: Charge) {

@@ -334,6 +334,24 @@ impl Keyspace {
         digests.fold(0, u64::wrapping_add)
     }
 
+    /// Returns what the filter indexes would take more in release 0.4.0.
+    pub fn estimate_version_4_excess(&self, catalog: &Catalog) -> usize {
+        let table_ids = catalog.tables.iter().map(|table| table.id);
+        let node_filters = table_ids.filter_map(|id| Some((self.node_filters.find_filter(id)?, 1)));
+        let slot_filters =
+            (self.slot_filters.iter().zip(0..)).flat_map(|(filters, group_index)| {
+                let stripe_count = self.layout.list_group_stripes(group_index).len() as u32;
+                (catalog.indexes.iter()).filter_map(move |index| {
+                    Some((&**filters.find_filter(index.id)?, stripe_count))
+                })
+            });
+        let differences = (node_filters.chain(slot_filters)).map(|(filter, stripe_count)| {
+            filter.estimate_version_4_bytes(stripe_count) as isize
+                - filter.get_memory_bytes() as isize
+        });
+        differences.sum::<isize>().max(0) as usize
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         let stripe_bytes = self.stripes.iter().map(Stripe::get_memory_bytes);
         let filter_bytes = self.slot_filters.iter().map(SlotFilters::get_memory_bytes);

@@ -17,6 +17,7 @@ mod random_history;
 mod rebuild;
 mod records;
 mod reference_model;
+mod rollback_limit;
 mod scan;
 mod sliced_records;
 mod versions;
