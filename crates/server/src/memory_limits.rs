@@ -96,7 +96,7 @@ impl MemoryLimits {
     }
 }
 
-fn update_tmpfs_bytes() {
+pub fn update_tmpfs_bytes() {
     // Without a free descriptor, the last measurement stays.
     if let Some(byte_count) = machine::read_tmpfs_bytes() {
         vecgraft_store::set_tmpfs_bytes(byte_count);

@@ -4,7 +4,7 @@ use crate::access::Access;
 use crate::admission::ReadPool;
 use crate::advertised_address::{require_cluster_name, resolve_advertised_address};
 use crate::machine;
-use crate::memory_limits::MemoryLimits;
+use crate::memory_limits::{MemoryLimits, update_tmpfs_bytes};
 use crate::options::{Durability, Failpoint, ProcessOptions, ServerOptions, VectorStorage};
 use anyhow::ensure;
 use std::net::SocketAddr;
@@ -46,6 +46,10 @@ impl Settings {
             process.max_client_memory,
             options.vector_storage,
         )?;
+        // A load or a redo relies on it, and may begin before anything else measures the free space.
+        if (options.data_dir.as_deref()).is_some_and(vecgraft_disk::is_on_tmpfs) {
+            update_tmpfs_bytes();
+        }
         let vector_file_count =
             u64::from(options.vector_storage == VectorStorage::Disk) * VECTOR_FILE_COUNT;
         let backups = options.backup.backup_url.is_some().then(|| {
