@@ -47,6 +47,7 @@ relay among 14, 30 or 100 replicas sent to more than two at any time.
 
 **What remains.** If both followers of three voters send slower than one stream, the read replicas lag. The primary takes none of them, because
 its link may fit only the two streams that commits need, and a slow receiver looks like a slow sender. `tree_tests.rs` has an expected failure.
+No rule on today's reports can fix it: until the primary takes a replica, they equal those of `keep_the_tree_while_all_replicas_lag`, which requires that it takes none. A follower would have to report a queue on its own link.
 
 **Cost.** The messages of the stream and of the topology changed. A replica whose upstream node is cut off from it alone
 moves after 2 to 4 s, where it used to try the primary after 300 ms of a failed reconnection.

@@ -26,6 +26,9 @@ one read for each candidate. Only fine codes or the second stage remove that.
 | Keep the vectors of a holder in memory too | A distance costs that holder less than an installation costs the replica, whose search would also zero a huge page for each vector |
 | New replicas as holders for the chunks that they have | The members of a swarm have nearly the same chunks at any time |
 
+**The holder's own share.** One batch against all late requests left the holder's searches half of its disk with two `holder` threads, and by calculation a fifth with eight.
+They now have one batch for each eight late requests that run. One for each three was tried: the holder then took two thirds, and the ratio above fell from 2.2 to 1.9. No holder with over two such threads was measured.
+
 **Cost.** 2 MiB for the table of recent requests, and a second round trip for a search that has both popular and other candidates. A kept vector arrives again with its chunk.
 
 **Tests.** `test_keep_the_popular_vectors_of_a_holder_on_disk` in `tests/test_holders.py`; `crates/holder/src/recent_requests.rs`; `crates/disk/src/read_priority.rs`.

@@ -16,3 +16,4 @@ The reply has a new optional field, so during an upgrade only voters of this rel
 
 **With 9M changes.** Three voters with 60,000 documents and `--log-retention 64mb` took price writes, while a new replica had a link of 4 Mbit/s. At a backlog of 9.07M changes, about 1 GB, all voters
 wrote a checkpoint and the primary was killed. The link's limit was lifted 40 s later. The replica had fetched one snapshot, redid 9.9M changes, passed its verification and served after 11.6 s. That is one run, on four cores.
+A second run, after the speed work, had 20,000 documents and a backlog of 9.2M changes, 350 MB. The replica fetched one snapshot, served 2 s after the limit was lifted, and had the voters' documents.

@@ -1,6 +1,6 @@
 # Popular vectors fill a slow link
 
-Found by an independent tester (a model), whose part was syncs and overload. Partly fixed: the delay is bounded, but the rate is not restored.
+Found by an independent tester (a model), whose part was syncs and overload.
 
 **How it showed.** At 768 dimensions and 100 Mbit/s, a new replica of a holder in disk mode answered 81 searches/s instead of 1,136. With 10%
 exact searches the p99 was 18 to 24 s.
@@ -17,10 +17,12 @@ the bytes in flight.
 | **512 KiB** | **114; 0.9 s** | **2.26** |
 | 256 KiB | 262; 0.5 s | 1.66 |
 
-**Still open.** Without exact searches the replica answers 129 searches/s behind that link. The bound does not follow the link's rate,
-and concurrent searches can fetch the same vector. A bound that shrinks with slow replies was not built: a saturated disk also makes replies slow,
-and there the vectors should be fetched. The replica needs a signal that distinguishes the two.
+**The rate.** With that bound alone, the replica still answered 129 searches/s behind that link. A bound that shrinks with slow replies would also shrink for a saturated
+disk, where the vectors should be fetched. But a disk delays the first byte of a reply, and only a link delays the last one after the first. So after each large reply, no popular
+vector is requested for nine times that delay, less what 100 MB/s would take. Popular vectors thus take about a tenth of a slow link.
+
+With 40,000 × 768 behind 100 Mbit/s and 16 connections, the first 4 s had 415 searches/s before and 3,750 after, in one run each on a busy machine. The former build then sped up, because it had fetched most of that small index.
 
 **Cost.** A replica of a holder with a saturated disk collects its popular vectors more slowly.
 
-**Test.** `limit_the_bytes_in_flight_until_permits_are_dropped` in `crates/holder/src/recent_requests.rs`.
+**Tests.** `limit_the_bytes_in_flight_until_permits_are_dropped` and `take_a_tenth_of_a_slow_link_and_all_of_a_slow_disk_or_a_fast_link` in `crates/holder`.

@@ -102,6 +102,20 @@ def test_bound_the_wait_for_a_node_by_the_timeout_option(
             assert re.match("TIMEOUT .*its TIMEOUT", message)
 
 
+def test_answer_a_small_read_while_a_large_reply_is_in_transit(cluster: Cluster) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    primary.execute("HSET", "k", "small", 1, "medium", bytes(2 << 20), "large", bytes(32 << 20))
+    router = start_router(cluster, proxy, threads=1)
+    # These open the connection for large replies.
+    assert all(router.execute("HGET", "k", "medium") == bytes(2 << 20) for _ in range(5))
+    proxy.bytes_per_second, byte_count = 1 << 20, proxy.forwarded_byte_count
+    with RawClient(router.port) as exporter:
+        exporter.send_bytes(b"HGET k large\n")
+        wait_until(lambda: proxy.forwarded_byte_count > byte_count + (1 << 20), "a large reply")
+        assert router.execute("HGET", "k", "small") == b"1"
+        assert proxy.forwarded_byte_count < byte_count + (32 << 20)
+
+
 def test_wait_for_the_only_node_while_it_is_paused(cluster: Cluster, primary: Node) -> None:
     """One search is sent before the router excludes the node, and one after."""
     load_products(primary)

@@ -90,6 +90,15 @@ def test_answer_cheap_reads_while_costly_ones_fill_the_pool(node: Node) -> None:
     wait_until(lambda: get_load(node) < 0.3, "a low load")
 
 
+def test_stop_without_a_panic_while_routed_reads_are_parked(cluster: Cluster, node: Node) -> None:
+    with open_clients(start_router(cluster, node), 16) as clients:
+        for client in clients:
+            client.send_bytes(encode_request(*ENDLESS_SEARCH))
+        wait_for_read_progress(node)
+        assert node.terminate() == 0
+    assert "panicked" not in node.read_log()
+
+
 def test_refuse_searches_only_while_clients_outpace_the_node(node: Node) -> None:
     sent_counts = []
 
@@ -139,6 +148,17 @@ def test_answer_a_lone_pipeline_that_keeps_growing(node: Node) -> None:
             client.send_bytes(encode_request(*SLOW_SEARCH) * 60)
             time.sleep(0.1)
         assert all(client.read_reply() == SLOW_REPLY for _ in range(600))
+
+
+def test_answer_pipelines_whose_upload_is_slow(node: Node) -> None:
+    """Each piece has 4 searches, and ends inside one."""
+    request = encode_request(*SLOW_SEARCH)
+    with open_clients(node, 4) as clients:
+        for piece in [request[:12], *[(request[12:] + request[:12]) * 4] * 150, request[12:]]:
+            for client in clients:
+                client.send_bytes(piece)
+            time.sleep(0.008)
+        assert all(client.read_reply() == SLOW_REPLY for client in clients for _ in range(601))
 
 
 def test_answer_batches_that_arrive_during_a_pause(node: Node) -> None:

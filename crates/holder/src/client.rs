@@ -133,7 +133,7 @@ impl HolderClient {
 
     /// Call it before the first [`Self::set_holders`], and then periodically.
     pub fn set_status(&self, status: ReaderStatus) {
-        *self.reader_status.lock() = status;
+        *self.reader_status.status.lock() = status;
     }
 
     /// Connects to `holders`; call it periodically. A former holder stays, at the last rank, until
@@ -264,6 +264,9 @@ impl VectorHolders for HolderClient {
         table: &Table,
         versions: &[(usize, VectorVersion)],
     ) -> Option<(Vec<bool>, FetchPermit)> {
+        if self.reader_status.fetch_pause.is_active(Instant::now()) {
+            return None;
+        }
         let requests = self.recent_requests.read();
         let slots = versions.iter().map(|(_, own)| own.node_slot);
         let (flags, permit) = (requests.as_ref()?).select_vectors(

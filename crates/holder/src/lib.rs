@@ -8,6 +8,7 @@
 
 mod answer;
 mod client;
+mod fetch_pause;
 mod latency;
 mod link;
 mod messages;

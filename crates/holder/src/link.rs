@@ -1,5 +1,6 @@
 //! One persistent connection to one holder. Requests that are queued together share a message.
 
+use crate::fetch_pause::FetchPause;
 use crate::latency::LatencyEstimate;
 use crate::messages::{ReaderStatus, Refusal, ReplyBatch, Request, RequestBatch, RequestId};
 use bytes::Bytes;
@@ -34,7 +35,14 @@ const MAX_BATCH_DELAY: Duration = Duration::from_millis(4);
 /// A holder that failed is asked last for this long, which must exceed `REPLY_TIMEOUT`.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(2);
 
-pub(crate) type SharedStatus = Arc<Mutex<ReaderStatus>>;
+/// What all links of a node share.
+#[derive(Default)]
+pub(crate) struct ReaderState {
+    pub status: Mutex<ReaderStatus>,
+    pub fetch_pause: FetchPause,
+}
+
+pub(crate) type SharedStatus = Arc<ReaderState>;
 pub(crate) type ResultSender = UnboundedSender<Result<Bytes, CallFailure>>;
 
 pub(crate) struct CallFailure {
@@ -175,7 +183,7 @@ async fn exchange_messages(
         let mut status_timer = interval(STATUS_INTERVAL);
         status_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         status_timer.reset();
-        let create_status_batch = || vec![(0, Request::Status(*reader_status.lock()))];
+        let create_status_batch = || vec![(0, Request::Status(*reader_status.status.lock()))];
         writer.send(&Packed(create_status_batch())).await?;
         loop {
             tokio::select! {
@@ -205,7 +213,10 @@ async fn exchange_messages(
     };
     let receive_replies = async {
         loop {
-            for (id, reply) in reader.receive::<Packed<ReplyBatch>>().await?.0 {
+            let (byte_count, start_time) = (reader.wait_for_header().await?, Instant::now());
+            let Packed::<ReplyBatch>(replies) = reader.receive().await?;
+            (reader_status.fetch_pause).record_message(byte_count, start_time, Instant::now());
+            for (id, reply) in replies {
                 if let Some(mut call) = sent_calls.lock().remove(&id) {
                     call.result = Some(reply);
                 }

@@ -80,7 +80,7 @@ impl Readers {
 
 impl Default for HolderServer {
     fn default() -> Self {
-        let permits = Semaphore::new(HOLDER.get_thread_count() * DISK_READS_PER_THREAD as usize);
+        let permits = Semaphore::new(count_permits());
         Self {
             permits,
             readers: Mutex::default(),
@@ -205,9 +205,13 @@ impl HolderServer {
         if let Ok(reply) = timeout(DISK_PRIORITY_DELAY, &mut answer).await {
             return reply;
         }
-        let _priority = is_disk.then(ReadPriority::acquire_priority);
+        let _priority = is_disk.then(|| ReadPriority::acquire_priority(count_permits()));
         answer.await
     }
+}
+
+fn count_permits() -> usize {
+    HOLDER.get_thread_count() * DISK_READS_PER_THREAD as usize
 }
 
 /// A node without a store refuses for that reason.

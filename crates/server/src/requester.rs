@@ -103,6 +103,7 @@ pub trait Requester: Send {
     /// last resumed reading replies.
     fn get_arrival_time(&self) -> Instant;
 
+    /// The rest of an upload counts as having arrived with the current request.
     fn get_newest_arrival_time(&self) -> Instant;
 
     /// Returns the position of the connection's last acknowledged write.

@@ -76,7 +76,7 @@ pub struct ReceiveWindow {
 }
 
 impl ReceiveWindow {
-    pub fn attach_to(connection: &PeerConnection, base_round_trip: Duration) -> io::Result<Self> {
+    fn new(base_round_trip: Duration, statistics: TcpStatistics) -> Self {
         let mut window = Self {
             base_round_trip,
             bytes_per_second: 0.0,
@@ -84,7 +84,12 @@ impl ReceiveWindow {
             period_start_time: Instant::now(),
             period_bytes: 0,
         };
-        window.update_size(connection.get_control().read_statistics()?);
+        window.update_size(statistics);
+        window
+    }
+
+    pub fn attach_to(connection: &PeerConnection, base_round_trip: Duration) -> io::Result<Self> {
+        let mut window = Self::new(base_round_trip, connection.get_control().read_statistics()?);
         window.record_bytes(connection, 0)?;
         Ok(window)
     }
@@ -106,10 +111,14 @@ impl ReceiveWindow {
         if period >= MIN_PERIOD.max(self.base_round_trip) {
             self.period_start_time += period;
             let period_bytes = std::mem::take(&mut self.period_bytes);
-            self.bytes_per_second = period_bytes as f64 / period.as_secs_f64();
-            self.update_size(control.read_statistics()?);
+            self.record_period(period_bytes, period, control.read_statistics()?);
         }
         control.limit_receive_window(self.window_bytes)
+    }
+
+    fn record_period(&mut self, byte_count: u64, period: Duration, statistics: TcpStatistics) {
+        self.bytes_per_second = byte_count as f64 / period.as_secs_f64();
+        self.update_size(statistics);
     }
 
     fn update_size(&mut self, statistics: TcpStatistics) {
@@ -120,6 +129,9 @@ impl ReceiveWindow {
         self.window_bytes = base_bytes.saturating_add(added_bytes);
     }
 }
+
+#[cfg(test)]
+mod link_simulation;
 
 #[cfg(test)]
 mod tests {

@@ -167,6 +167,12 @@ impl<Stream: AsyncWrite + Unpin> Framed<Stream> {
 }
 
 impl<Stream: AsyncRead + Unpin> Framed<Stream> {
+    /// Waits for the start of the next message, and returns its size. It consumes nothing.
+    pub async fn wait_for_header(&mut self) -> Result<usize, TransportError> {
+        self.fill_input(HEADER_BYTES).await?;
+        Ok((&self.input[..]).get_u32_le() as usize)
+    }
+
     /// Reads one message. Dropping the future early loses no bytes.
     pub async fn receive<Message: DecodeMessage>(&mut self) -> Result<Message, TransportError> {
         self.fill_input(HEADER_BYTES).await?;

@@ -12,11 +12,11 @@ use hashbrown::HashMap;
 use parking_lot::Mutex;
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use vecgraft_model::{ClusterVersion, Position};
 use vecgraft_transport::{
@@ -24,11 +24,15 @@ use vecgraft_transport::{
 };
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+const BULK_LINK_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// The connection closes once its pool and its last attempt have dropped it.
 pub struct ReadLink {
     pub(super) identity: NodeIdentity,
     shared: Arc<SharedState>,
+    transport: Arc<Transport>,
+    /// To the same node. A message delays all that follow it, so large ones have a connection of their own.
+    bulk_link: OnceLock<Arc<ReadLink>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -36,6 +40,7 @@ struct SharedState {
     state: Mutex<LinkState>,
     message_added: Notify,
     became_active: Notify,
+    has_connected: Notify,
 }
 
 struct LinkState {
@@ -85,17 +90,37 @@ impl ReadLink {
             }),
             message_added: Notify::new(),
             became_active: Notify::new(),
+            has_connected: Notify::new(),
         });
         let identity = target.identity;
-        let task = tokio::spawn(shared.clone().keep_connected(transport, target));
+        let task = tokio::spawn(shared.clone().keep_connected(transport.clone(), target));
         Arc::new(Self {
             identity,
             shared,
+            transport,
+            bulk_link: OnceLock::new(),
             _task: AbortOnDropHandle::new(task),
         })
     }
 
+    /// Returns the link for a large batch or reply, or this one if that does not connect soon.
+    pub(super) async fn select_bulk_link(self: Arc<Self>) -> Arc<Self> {
+        let link = self.bulk_link.get_or_init(|| {
+            let target = self.shared.state.lock().estimator.target.clone();
+            Self::start(self.transport.clone(), target)
+        });
+        let has_connected = link.shared.has_connected.notified();
+        if !link.is_connected() {
+            let _ = timeout(BULK_LINK_TIMEOUT, has_connected).await;
+        }
+        let is_silent = link.shared.state.lock().is_silent();
+        Arc::clone(if is_silent { &self } else { link })
+    }
+
     pub(super) fn update_target(&self, target: &Target) {
+        self.bulk_link
+            .get()
+            .inspect(|link| link.update_target(target));
         self.shared
             .state
             .lock()
@@ -158,6 +183,12 @@ impl ReadLink {
 }
 
 impl ReadBatch {
+    /// Returns whether its requests can themselves make a link silent.
+    pub(super) fn has_large_requests(&self) -> bool {
+        let request_sizes = self.reads.iter().map(|read| read.request.count_bytes());
+        request_sizes.sum::<usize>() >= MAX_FRAME_BYTES
+    }
+
     /// Returns the position without which no read of the batch can be answered.
     pub(super) fn get_min_position(&self) -> Position {
         (self.reads.first()).map_or(Position(0), |read| read.min_position)
@@ -220,6 +251,7 @@ impl SharedState {
     fn record_connection(&self, round_trip: Duration, version: ClusterVersion) {
         let mut state = self.state.lock();
         state.version = version;
+        self.has_connected.notify_waiters();
         state.silence = Some(SilenceDetector::new(round_trip));
         state
             .estimator

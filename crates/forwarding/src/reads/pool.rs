@@ -1,7 +1,7 @@
 //! The links of one event loop, and the choice among them.
 
 use super::link::{Attempt, AttemptState, ReadLink};
-use super::messages::{BatchEnd, BatchReply, ReadBatch};
+use super::messages::{BatchEnd, BatchReply, MAX_FRAME_BYTES, ReadBatch};
 use super::retry::{PROHIBITIVE_COST, RetryPolicy};
 use super::selection::{CostEstimator, ReadCost, select_cheapest};
 use crate::{ConnectionPositions, NodeIdentity, Routes};
@@ -23,8 +23,6 @@ use vecgraft_transport::Transport;
 /// can wait at once, and would otherwise use up their event loops.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// A batch of this size can itself make a link silent.
-const LARGE_BATCH_BYTES: usize = 1 << 20;
 /// Bounds the number of links that one large batch can stall.
 const MAX_STALLED_LINK_COUNT: usize = 8;
 /// A batch whose last attempt begins later has waited for data.
@@ -139,12 +137,11 @@ impl LinkPool {
 
     /// A node that has left the routes is silent for another reason than `batch`.
     fn may_add_attempt(&self, batch: &ReadBatch, silent_attempts: &[Attempt]) -> bool {
-        let request_sizes = batch.reads.iter().map(|read| read.request.count_bytes());
         let is_target = |attempt: &&Attempt| {
-            (self.links.lock().iter()).any(|link| Arc::ptr_eq(link, &attempt.link))
+            (self.links.lock().iter()).any(|link| link.identity == attempt.link.identity)
         };
         silent_attempts.iter().filter(is_target).count() < MAX_STALLED_LINK_COUNT
-            || request_sizes.sum::<usize>() < LARGE_BATCH_BYTES
+            || !batch.has_large_requests()
     }
 
     /// Sends `batch` to the cheapest node, and to the next one whenever those before are silent, lost,
@@ -183,8 +180,11 @@ impl LinkPool {
             }
             if !has_running_attempt
                 && self.may_add_attempt(&batch, &attempts)
-                && let Some(link) = self.select_link(get_cost, &tried_nodes)
+                && let Some(mut link) = self.select_link(get_cost, &tried_nodes)
             {
+                if batch.max_reply_bytes > MAX_FRAME_BYTES || batch.has_large_requests() {
+                    link = Box::pin(link.select_bulk_link()).await;
+                }
                 batch.position_timeout = policy.position_timeout.min(remaining_time);
                 tried_nodes.push(link.identity);
                 attempts.push(link.send_batch(batch.clone()));

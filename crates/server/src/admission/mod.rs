@@ -22,6 +22,7 @@ mod queue;
 #[cfg(test)]
 mod simulation;
 mod ticket;
+mod upload;
 
 pub use backlog::SearchBacklog;
 pub use cost_class::CostClass;
@@ -30,3 +31,4 @@ pub use load::{ClientWork, sample_load};
 pub use loop_turn::record_forwarded_batch;
 pub use pool::ReadPool;
 pub use ticket::{Admission, Arrival, Ticket};
+pub use upload::UploadDetector;

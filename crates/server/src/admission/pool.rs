@@ -143,10 +143,12 @@ impl ReadPool {
         read: impl FnOnce() -> Output + Send + 'static,
     ) -> Result<Result<Output, CostClass>, CommandError> {
         let (pool, deadline) = (self.clone(), ticket.deadline.extend_for_started_read());
-        let cancellation = CancellationGuard::default();
+        let (cancellation, event_loop) = (CancellationGuard::default(), Handle::current());
         let job = cancellation.wrap_read(move |(): &()| {
-            let (mut scheduler, output) =
-                run_scheduled(PoolScheduler::new(pool, deadline, turn, is_knn), read);
+            let (mut scheduler, output) = run_scheduled(
+                PoolScheduler::new(pool, event_loop, deadline, turn, is_knn),
+                read,
+            );
             scheduler.record_busy_time();
             scheduler.turn.map(|_| output).ok_or(scheduler.class)
         });
@@ -183,6 +185,8 @@ fn count_parallel_reads(core_count: usize) -> u32 {
 /// Schedules one read, on the thread that runs it.
 struct PoolScheduler {
     pool: Arc<ReadPool>,
+    /// Runs the timers of a parked read. Those of the pool's runtime panic once the process stops.
+    event_loop: Handle,
     deadline: Deadline,
     class: CostClass,
     is_knn: bool,
@@ -203,10 +207,17 @@ struct PoolScheduler {
 }
 
 impl PoolScheduler {
-    fn new(pool: Arc<ReadPool>, deadline: Deadline, turn: PoolTurn, is_knn: bool) -> Self {
+    fn new(
+        pool: Arc<ReadPool>,
+        event_loop: Handle,
+        deadline: Deadline,
+        turn: PoolTurn,
+        is_knn: bool,
+    ) -> Self {
         let now = Instant::now();
         Self {
             pool,
+            event_loop,
             deadline,
             class: turn.class,
             is_knn,
@@ -267,7 +278,7 @@ impl PoolScheduler {
             ))
             .ok()?;
             let wait = async { timeout(CLASS_POLL_INTERVAL, &mut wait).await };
-            if let Ok(turn) = pool.runtime.block_on(wait) {
+            if let Ok(turn) = self.event_loop.block_on(wait) {
                 return Some(turn);
             }
         }

@@ -9,7 +9,7 @@ use super::queue::{ReadQueue, Turn};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 use vecgraft_model::CommandError;
 
 /// Cheap searches that one event loop has begun. Each keeps a stack and a context. This many hide a round
@@ -25,6 +25,9 @@ const MAX_HANDOVER_COUNT: u32 = 8;
 pub(super) const PERMITS_PER_CORE: u32 = 4;
 /// How often a read that waits for a costlier class or on another node checks its deadline, and whether its client has left.
 pub(super) const CLASS_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// How long after the end of a `TIMEOUT` a router or a peer awaits the reply of the node that runs the search.
+const REPLY_DELAY: Duration = Duration::from_millis(50);
 
 /// The position of a search in its connection's input.
 #[derive(Clone, Copy, Debug, Default)]
@@ -271,15 +274,16 @@ impl Ticket<'_> {
         self.admission.is_overloaded() || self.deadline.is_sender_overloaded()
     }
 
-    /// Drops `routing` when an overload makes its reply due, or begins while the search should still be in the queue of its node.
+    /// Drops `routing` after the `TIMEOUT`, or when an overload makes its reply due, or begins while the search should still be in the queue of its node.
     pub async fn run_until_refusal<Output>(
         &self,
         routing: impl Future<Output = Output>,
     ) -> Result<Output, CommandError> {
         let mut routing = pin!(routing);
-        if self.deadline.get_reply_time().is_none() {
-            // That node enforces a `TIMEOUT`.
-            return Ok(routing.await);
+        if let Some(end_time) = self.deadline.get_end_time() {
+            // That node enforces a `TIMEOUT`, but its reply can be late.
+            let result = Box::pin(timeout_at((end_time + REPLY_DELAY).into(), routing)).await;
+            return result.map_err(|_| self.deadline.describe_expiry(end_time));
         }
         while let Some(turn_time) = self.late_turn_time.filter(|&time| Instant::now() < time) {
             self.check_wait(self.deadline, turn_time)?;

@@ -155,6 +155,12 @@ impl InputBuffer {
         self.request_counter.is_inside_request()
     }
 
+    pub fn get_last_byte(&self) -> Option<u8> {
+        (self.chunks.back())
+            .map_or(self.bytes.last(), |chunk| chunk.last())
+            .copied()
+    }
+
     pub fn get_read_ahead_bytes(&self) -> usize {
         (self.chunks.back()).map_or(0, |chunk| {
             self.get_chunk_memory_bytes() - CHUNK_BYTES + chunk.len()

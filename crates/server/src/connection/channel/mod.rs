@@ -15,7 +15,7 @@ use super::machine::{
 };
 use super::reply_queue::ReplyQueue;
 use super::socket::{self, Socket};
-use crate::admission::SearchBacklog;
+use crate::admission::{SearchBacklog, UploadDetector};
 use crate::backend::Backend;
 use crate::clients::{Client, ClientRegistry, LARGE_BUFFER_BYTES, Registration};
 use crate::requester::{CloseReason, WaitReason};
@@ -48,6 +48,7 @@ pub struct Channel<B: Backend> {
     /// The size of the newest unanswered search.
     search_request_bytes: Option<NonZeroUsize>,
     search_backlog: SearchBacklog,
+    upload: UploadDetector,
     server: Arc<Server<B>>,
     socket: Socket,
     registration: Registration,
@@ -85,6 +86,7 @@ impl<B: Backend> Channel<B> {
             reserved_reply_bytes: 0,
             search_request_bytes: None,
             search_backlog: SearchBacklog::new(server.admission.clone()),
+            upload: UploadDetector::default(),
             server,
             socket,
             registration,
@@ -362,8 +364,12 @@ impl<B: Backend> Channel<B> {
         };
         match byte_count {
             Poll::Ready(0) => self.registration.record_end_of_input(),
-            Poll::Ready(_) => self.update_search_backlog(),
-            Poll::Pending => {}
+            Poll::Ready(byte_count) => {
+                self.upload
+                    .record_input(byte_count, self.input.get_last_byte());
+                self.update_search_backlog();
+            }
+            Poll::Pending => self.upload.record_empty_socket(),
         }
         self.machine.handle_event(event, now);
         byte_count.map(drop)

@@ -53,10 +53,11 @@ impl<B: Backend> Channel<B> {
         self.update_search_backlog();
     }
 
-    /// Takes the requests that follow an unanswered search to be searches of its size.
+    /// Takes the requests that follow an unanswered search to be searches of its size. Those of an upload do not count.
     pub(super) fn update_search_backlog(&mut self) {
         if let Some(request_bytes) = self.search_request_bytes {
-            let search_count = self.unanswered_count + self.get_backlog_bytes() / request_bytes;
+            let backlog_bytes = self.get_backlog_bytes() * usize::from(!self.upload.is_upload());
+            let search_count = self.unanswered_count + backlog_bytes / request_bytes;
             (self.search_backlog).set_search_count(self.loop_index, search_count as u64);
         }
     }
@@ -87,7 +88,10 @@ impl<B: Backend> Requester for Channel<B> {
     }
 
     fn get_newest_arrival_time(&self) -> Instant {
-        self.machine.get_arrival_times().get_newest_time()
+        match self.upload.is_upload() {
+            true => self.get_arrival_time(),
+            false => self.machine.get_arrival_times().get_newest_time(),
+        }
     }
 
     fn get_written_position(&self) -> Position {
