@@ -12,4 +12,4 @@
 
 **Cost.** Up to one more connection for each event loop and node.
 
-**Test.** `test_answer_a_small_read_while_a_large_reply_is_in_transit`.
+**Tests.** `test_answer_a_small_read_while_a_large_reply_is_in_transit`. A search that is withdrawn after 250 ms counts as a wait for data: `test_start_no_write_of_a_closed_client_after_a_late_search`.

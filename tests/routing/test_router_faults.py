@@ -116,6 +116,20 @@ def test_answer_a_small_read_while_a_large_reply_is_in_transit(cluster: Cluster)
         assert proxy.forwarded_byte_count < byte_count + (32 << 20)
 
 
+def test_start_no_write_of_a_closed_client_after_a_late_search(cluster: Cluster) -> None:
+    primary, proxy = cluster.start_proxied_primary()
+    primary.execute("FT.CREATE", "i", "SCHEMA", "tag", "TAG")
+    primary.execute("HSET", "k", "tag", "a", "payload", bytes(1_000_000))
+    router = start_router(cluster, proxy)
+    router.execute("DEL", "absent")
+    proxy.bytes_per_second = 700_000
+    with RawClient(router.port) as client:
+        client.send_bytes(b"FT.SEARCH i @tag:{a} TIMEOUT 300\nHSET late f 1\n")
+        client.socket.shutdown(socket.SHUT_WR)
+        assert b"".join(iter(partial(client.socket.recv, 1 << 20), b"")).startswith(b"-TIMEOUT")
+    assert primary.execute("EXISTS", "late") == 0
+
+
 def test_wait_for_the_only_node_while_it_is_paused(cluster: Cluster, primary: Node) -> None:
     """One search is sent before the router excludes the node, and one after."""
     load_products(primary)

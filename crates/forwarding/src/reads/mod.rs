@@ -15,6 +15,6 @@ mod wire_tests;
 
 pub use link::ReadLink;
 pub use messages::{BatchEnd, BatchReply, ForwardedRead, ReadBatch};
-pub use pool::LinkPool;
+pub use pool::{DATA_WAIT_THRESHOLD, LinkPool};
 pub use selection::get_role_cost;
 pub use server::{ReadHost, ReplySender, serve_reads};

@@ -25,8 +25,8 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the number of links that one large batch can stall.
 const MAX_STALLED_LINK_COUNT: usize = 8;
-/// A batch whose last attempt begins later has waited for data.
-const DATA_WAIT_THRESHOLD: Duration = Duration::from_millis(250);
+/// A batch whose last attempt begins later, or that is withdrawn later, has waited for data.
+pub const DATA_WAIT_THRESHOLD: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct LinkPool {

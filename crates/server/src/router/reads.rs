@@ -15,7 +15,8 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 use vecgraft_forwarding::{
-    BatchEnd, BatchReply, ConnectionPositions, ForwardedRead, ReadBatch, RequestOutcome,
+    BatchEnd, BatchReply, ConnectionPositions, DATA_WAIT_THRESHOLD, ForwardedRead, ReadBatch,
+    RequestOutcome,
 };
 use vecgraft_model::{CommandError, Position};
 use vecgraft_protocol::RespVersion;
@@ -169,7 +170,7 @@ async fn fetch_reply(
     ticket: Option<&Ticket<'_>>,
     refusable_count: usize,
 ) -> Result<BatchReply, CloseReason> {
-    let loop_index = requester.get_loop_index();
+    let (loop_index, start_time) = (requester.get_loop_index(), Instant::now());
     let routing = async {
         let routing = pin!(route_batch(server, loop_index, batch.clone()));
         let Some(ticket) = ticket else {
@@ -182,6 +183,7 @@ async fn fetch_reply(
         result.unwrap_or_else(|error| {
             Ok(BatchReply {
                 outcomes: vec![Err(error); refusable_count],
+                has_waited_for_data: start_time.elapsed() > DATA_WAIT_THRESHOLD,
                 ..BatchReply::default()
             })
         })
