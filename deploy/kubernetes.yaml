@@ -339,6 +339,11 @@ spec:
   jobTemplate:
     spec:
       backoffLimit: 3
+      # `prune` fails while an older backup is damaged. Each retry would add a backup, and displace a night's.
+      podFailurePolicy:
+        rules:
+          - action: FailJob
+            onExitCodes: { containerName: prune, operator: NotIn, values: [0] }
       template:
         metadata:
           labels: { app: vecgraft, role: backup }

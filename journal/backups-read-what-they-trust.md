@@ -9,7 +9,7 @@ A nightly job reads only exit statuses. In 0.4.0, `create` and `prune` both exit
 | Compare the storage's checksums | They are stored beside the bytes and not computed by a listing. A directory has none. |
 | `create` downloads what it reuses | Chosen. It is the only one under which 0 means that the backup restores, and it repairs older backups too. |
 | `prune` verifies only the latest backup of each cluster | The cheapest way never to delete the last intact one. But `--keep 14` could then leave one intact backup. |
-| `prune` verifies the `N` that it keeps | Chosen. It reads only if a backup would expire, and each shared block once. |
+| `prune` verifies the `N` that it keeps | Chosen. It reads each shared block once, and [also if no backup expires](bugs/prune-succeeds-despite-damage.md). |
 
 The price is ingress and time. An incremental backup uploads as little as before, and downloads the rest with four requests at a time, so that its hashes leave the node's other cores alone. With writes that change most blocks each day, `prune --keep 14` downloads up to 14 times the data. Where that is too much, `delete NAME` reads no block.
 

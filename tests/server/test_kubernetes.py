@@ -95,6 +95,13 @@ def test_replace_voters_by_eviction_and_repeat_the_whole_backup_job() -> None:
     assert get_pod_template("backup")["spec"]["restartPolicy"] == "Never"
 
 
+def test_create_no_further_backup_after_a_failed_prune() -> None:
+    job = find_object("vecgraft-backup", "CronJob")["spec"]["jobTemplate"]["spec"]
+    (pruning,) = [own for own in list_containers("backup") if "prune" in own["args"]]
+    exit_codes = {"containerName": pruning["name"], "operator": "NotIn", "values": [0]}
+    assert job["podFailurePolicy"]["rules"] == [{"action": "FailJob", "onExitCodes": exit_codes}]
+
+
 class LocalPods:
     """Replaces only the manifests' addresses, mount paths and repository."""
 

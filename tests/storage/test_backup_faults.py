@@ -211,6 +211,7 @@ def test_count_only_intact_backups_as_kept(cluster: Cluster, repository: Reposit
     overwrite_bytes(repository.locate_blocks("d")[0], 1000)
     assert '["d"] are damaged' in repository.run_command("prune", "--keep", 2, fails=True)
     assert list(repository.list_backups()) == ["b", "c", "d"]
+    assert '["d"] are damaged' in repository.run_command("prune", "--keep", 3, fails=True)
     repository.locate_blocks("d")[0].unlink()
     assert '["d"] are damaged' in repository.run_command("prune", "--keep", 9, fails=True)
     repository.run_command("delete", "d")

@@ -247,6 +247,8 @@ class Scenario:
                 assert name in after or len(intact_after) >= keep_count
             elif subcommand == "verify" and status == 0:
                 assert before[name] or after.get(name) is not False
+            elif subcommand == "prune" and status == 0:
+                assert all(after.values())
             elif subcommand == "restore" and status == 0:
                 self.check_directory(restored_directory, name)
             elif subcommand == "restore" and after.get(name):

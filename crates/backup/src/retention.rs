@@ -114,7 +114,7 @@ async fn reread_manifest(
 
 /// Deletes the backups that have `keep_count` intact successors, and calls `report` with a line for each
 /// deleted or damaged backup. Their blocks stay until the next garbage collection. Returns the names of
-/// the remaining backups that it has found to be damaged.
+/// the remaining backups that are damaged.
 pub async fn delete_expired_backups(
     repository: &Repository,
     keep_count: usize,
@@ -124,7 +124,7 @@ pub async fn delete_expired_backups(
     let backups = list_backups(repository).await?;
     let report_block = |byte_count| progress.add_block(byte_count, true);
     let (mut verifier, mut outcomes) = (Verifier::new(repository, &report_block), HashMap::new());
-    let is_intact = async |summary: &BackupSummary| {
+    let mut is_intact = async |summary: &BackupSummary| {
         let name = &summary.name;
         if !outcomes.contains_key(name)
             && let Some(manifest) = reread_manifest(repository, summary).await?
@@ -141,7 +141,9 @@ pub async fn delete_expired_backups(
         }
         Ok(outcomes.get(name) == Some(&true))
     };
-    for (summary, successors) in select_expired_backups(&backups, keep_count, is_intact).await? {
+    for (summary, successors) in
+        select_expired_backups(&backups, keep_count, &mut is_intact).await?
+    {
         // The downloads may have taken hours.
         let mut is_unchanged = true;
         for summary in successors.into_iter().chain([summary]) {
@@ -155,8 +157,8 @@ pub async fn delete_expired_backups(
     let mut damaged_names = Vec::new();
     for backup in &backups {
         let name = &backup.summary.name;
-        // Another command may have deleted it, and then its blocks.
-        if (backup.damage.is_some() || outcomes.get(name) == Some(&false))
+        // This command or another may have deleted it.
+        if (backup.damage.is_some() || !is_intact(&backup.summary).await?)
             && reread_manifest(repository, &backup.summary)
                 .await?
                 .is_some()

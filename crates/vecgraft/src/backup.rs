@@ -66,7 +66,7 @@ pub enum RepositoryCommand {
     },
     /// Delete the blocks that no backup needs, and with --keep the old backups first
     Prune {
-        /// Number of undamaged backups to keep for each cluster, which it downloads [default: all]
+        /// Number of undamaged backups to keep for each cluster; it downloads all that remain [default: all]
         #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
         keep: Option<u32>,
         #[command(flatten)]
