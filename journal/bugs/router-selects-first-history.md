@@ -15,7 +15,7 @@
 
 The first attempt took a read replica that does not serve for evidence. But a fenced voter reports itself as one, with the current voters.
 
-A tie remains between two groups whose disks were all copied at one stop. They are symmetric, so no rule can select the right one, and two routers that each took their first would split their clients' writes. A new router now uses neither, as with two clusters, until both nodes report and one is ranked lower. A running router keeps its own, which alone has the writes that it has acknowledged.
+A tie remains between two groups whose disks were all copied at one stop. They are symmetric, so no rule can select the right one, and two routers that each took their first would split their clients' writes. A new router that finds a serving voter in each now uses neither, as with two clusters, until one of them is fenced or follows the other. At first it ranked them again at each report, and an independent tester (a model) made it select a copy by stopping its primary. A running router keeps its own, which alone has the writes that it has acknowledged.
 
 **Cost.** A connection that has seen the history that the router leaves gets one `ERR`.
 

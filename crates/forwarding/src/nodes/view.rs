@@ -5,7 +5,6 @@
 
 use super::reports::NodeReport;
 use crate::{AbandonedPositions, LinkError, Target};
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -68,6 +67,16 @@ impl HistoryEvidence {
     }
 }
 
+/// Returns whether two histories differ without a force.
+fn has_diverged(first: &NodeReport, second: &NodeReport) -> bool {
+    [[first, second], [second, first]]
+        .iter()
+        .all(|[own, other]| {
+            let relation = own.lineage.compare_history(own.position, &other.lineage);
+            matches!(relation, HistoryRelation::Diverged { .. })
+        })
+}
+
 #[derive(Default)]
 struct NodeEntry {
     /// The last report or failure. `None` until the first poll has ended.
@@ -90,7 +99,7 @@ pub struct ClusterView {
     /// The leaderships that the router has taken for those of old disks.
     old_disk_nonces: BTreeSet<u64>,
     abandoned_positions: Vec<Range<Position>>,
-    /// Nodes of two diverged histories between which the first selection could not decide.
+    /// Voters of two diverged histories. While they are tied, no history is selected.
     tied_addresses: Option<[NodeAddress; 2]>,
     list_time: Option<Instant>,
 }
@@ -225,12 +234,14 @@ impl ClusterView {
         if let Some(report) = &report {
             self.follow_history(report, false);
         }
-        let is_first_selection = self.lineage.get_cluster_id().is_none()
+        self.resolve_tie();
+        let mut is_first_selection = self.lineage.get_cluster_id().is_none()
             && self.nodes.values().all(|entry| entry.result.is_some())
-            && self.list_clusters().len() == 1
-            // The failure of one copy does not show which one was meant.
-            && (self.tied_addresses.iter().flatten())
-                .all(|tied| self.iterate_reports().any(|(address, _)| address == tied));
+            && self.list_clusters().len() == 1;
+        if is_first_selection {
+            self.tied_addresses = self.tied_addresses.take().or_else(|| self.find_tie());
+            is_first_selection = self.tied_addresses.is_none();
+        }
         if is_first_selection {
             // The only node with data can have failed since its report.
             let first = (self.iterate_reports().map(|(_, report)| report))
@@ -247,30 +258,51 @@ impl ClusterView {
                 self.follow_history(&report, is_first_selection);
             }
         }
-        if is_first_selection && let Some(addresses) = self.find_tie() {
-            *self = Self {
-                nodes: std::mem::take(&mut self.nodes),
-                tied_addresses: Some(addresses),
-                ..Self::new(&[])
-            };
-        }
     }
 
-    /// Returns a node of the selected history, and one of a diverged history with the same evidence.
+    /// Returns two serving voters whose histories have diverged, while nothing shows either to be of an old disk.
     fn find_tie(&self) -> Option<[NodeAddress; 2]> {
-        let has_diverged = |lineage: &Lineage, position, other: &Lineage| {
-            let relation = lineage.compare_history(position, other);
-            matches!(relation, HistoryRelation::Diverged { .. })
+        let voters = Vec::from_iter(self.iterate_reports().filter(|(_, report)| {
+            report.status.is_voter() && report.status.state == ServingState::Serving
+        }));
+        let get_rank = |own: &NodeReport, other: &NodeReport| {
+            let end = (own.lineage).find_end_of_shared_leadership(own.position, &other.lineage);
+            (end, own.status.is_durable)
         };
-        let (other_address, _) = self.iterate_reports().find(|(_, report)| {
-            self.is_in_cluster(report)
-                && has_diverged(&self.lineage, self.position, &report.lineage)
-                && has_diverged(&report.lineage, report.position, &self.lineage)
-                && self.compare_evidence(report, true).is_eq()
-        })?;
-        let (own_address, _) = (self.iterate_reports())
-            .find(|(_, own)| own.lineage.get_latest_nonce() == self.lineage.get_latest_nonce())?;
-        Some([own_address.clone(), other_address.clone()])
+        voters.iter().find_map(|&(address, own)| {
+            let (other_address, _) = voters.iter().find(|(_, other)| {
+                has_diverged(own, other) && get_rank(own, other) == get_rank(other, own)
+            })?;
+            Some([address.clone(), (*other_address).clone()])
+        })
+    }
+
+    /// Selects the history of one tied voter once the other is fenced or follows it. A failure or a restart
+    /// does not show which copy was meant.
+    fn resolve_tie(&mut self) {
+        let find_report = |address| self.nodes.get(address)?.result.as_ref()?.as_ref().ok();
+        let Some([Some(first), Some(second)]) =
+            (self.tied_addresses.as_ref()).map(|addresses| addresses.each_ref().map(find_report))
+        else {
+            return;
+        };
+        let has_prevailed = |[own, other]: &[&NodeReport; 2]| {
+            let is_fenced = !other.status.is_voter() && other.status.state != ServingState::Serving;
+            own.status.is_voter()
+                && own.status.state == ServingState::Serving
+                && (is_fenced || other.is_serving_history(&own.lineage))
+        };
+        if let Some([own, other]) = [[first, second], [second, first]]
+            .into_iter()
+            .find(has_prevailed)
+        {
+            let old_disk_nonce =
+                (other.lineage.get_latest_nonce()).filter(|_| has_diverged(own, other));
+            self.evidence = HistoryEvidence::from_report(own);
+            (self.lineage, self.position) = (own.lineage.clone(), own.position);
+            self.old_disk_nonces.extend(old_disk_nonce);
+            self.tied_addresses = None;
+        }
     }
 
     /// Returns one address for each cluster id.
@@ -308,7 +340,7 @@ impl ClusterView {
             }
             (HistoryRelation::Superseded { .. }, _) => true,
             (HistoryRelation::Diverged { .. }, HistoryRelation::Diverged { .. }) => {
-                let is_later = self.compare_evidence(report, is_first_selection).is_gt();
+                let is_later = self.has_selected_old_disk(report, is_first_selection);
                 self.old_disk_nonces.extend(match is_later {
                     true => own_nonce,
                     false if report.status.role == NodeRole::Primary => {
@@ -346,9 +378,9 @@ impl ClusterView {
         (self.lineage, self.position) = (report.lineage.clone(), report.position);
     }
 
-    /// Returns `Greater` if the selected history, and not that of `report`, began on an old disk. One has,
+    /// Returns whether the selected history, and not that of `report`, began on an old disk. One has,
     /// because they have diverged without a force.
-    fn compare_evidence(&self, report: &NodeReport, is_first_selection: bool) -> Ordering {
+    fn has_selected_old_disk(&self, report: &NodeReport, is_first_selection: bool) -> bool {
         let evidence = HistoryEvidence::from_report(report);
         let is_known_old_disk = self.old_disk_nonces.iter().any(|&nonce| {
             let position = Position(0);
@@ -372,12 +404,8 @@ impl ClusterView {
                     && (is_first_selection || !(is_durable || is_known_old_disk)),
             )
         };
-        get_rank(&report.lineage, report.position, evidence, &self.lineage).cmp(&get_rank(
-            &self.lineage,
-            self.position,
-            self.evidence,
-            &report.lineage,
-        ))
+        get_rank(&report.lineage, report.position, evidence, &self.lineage)
+            > get_rank(&self.lineage, self.position, self.evidence, &report.lineage)
     }
 
     /// A deposed primary does not know the latest leadership, whatever it takes itself for.
@@ -436,8 +464,7 @@ impl ClusterView {
                 Vec::from_iter(clusters).join(", ")
             ));
         }
-        if let (None, Some([first, second])) = (self.lineage.get_cluster_id(), &self.tied_addresses)
-        {
+        if let Some([first, second]) = &self.tied_addresses {
             return Some(format!(
                 "{first} and {second} are in two diverged copies of one cluster, so neither is used: stop one copy, and restart the router"
             ));

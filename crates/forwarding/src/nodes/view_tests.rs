@@ -336,9 +336,21 @@ fn use_neither_of_two_copies_of_a_cluster_at_the_start() {
     record_reports(&mut view, std::slice::from_ref(&copy));
     assert_eq!(format_routes(&view), ":");
     assert!(view.describe_problem().unwrap().contains("diverged copies"));
+    let mut replica = copy.clone();
+    (replica.status.address, replica.status.role) = ("c".into(), NodeRole::ReadReplica);
+    let mut restarted = copy.clone();
+    restarted.status.role = NodeRole::Voter;
+    for state in [ServingState::CatchingUp, ServingState::Serving] {
+        restarted.status.state = state;
+        record_reports(
+            &mut view,
+            &[own.clone(), restarted.clone(), replica.clone()],
+        );
+        assert_eq!(format_routes(&view), ":");
+    }
     let mut fenced = copy.clone();
     (fenced.status.role, fenced.status.state) = (NodeRole::ReadReplica, ServingState::CatchingUp);
-    record_reports(&mut view, &[own.clone(), fenced]);
+    record_reports(&mut view, &[own.clone(), fenced, replica]);
     assert_eq!(format_routes(&view), "a:a");
     // A running router keeps the copy that has the writes which it has acknowledged.
     record_reports(&mut view, &[own, copy]);
