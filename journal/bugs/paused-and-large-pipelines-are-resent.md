@@ -20,7 +20,7 @@ A complete pipeline looks like a paused one, so two kinds of client are exempt. 
 
 - *Further pauses.* A resumed pipeline now lasts for 0.9 s without a piece, and its refusals are withheld for that long. A client that waits for its replies therefore looks silent, and is closed after one refused batch. The first attempt only lengthened the timeout. The refusals were sent before the connection began to withhold, so such a client got errors for 3 s.
 - *A pause across a shutdown.* The drain waits for it, within its 3 s.
-- *A slow pipeline.* One that has sent an unversioned `HINCRBY` or `HINCRBYFLOAT` 1.5 s ago is read up to 27/32 of the budget, once. Other writes converge when they are repeated, so a bulk load keeps its share of 3/8.
+- *A slow pipeline.* One that has sent an unversioned `HINCRBY` or `HINCRBYFLOAT` 1.5 s ago is read up to 27/32 of the budget, once. Other writes converge when they are repeated, so a bulk load keeps its share of 3/8. An independent tester (a model) found that a pipeline above the budget was then not read at all until the excess had been executed, so redis-py timed out and repeated its increment. It now keeps the minimum rate meanwhile.
 
 **What no server can fix.** A node sees bytes and their times. It does not see whether the client has read a reply, because the client's kernel acknowledges that either way.
 
@@ -29,6 +29,8 @@ A complete pipeline looks like a paused one, so two kinds of client are exempt. 
 3. *A pipeline above the budget.* Its first writes are applied before its size is known. The node must then store the rest, or stop reading, and the client's timeout can be arbitrarily short.
 4. *A commit that outlasts the client's timeout.* The resend has the bytes of a new request.
 
-**Cost.** One new pipeline within 5 s of one above 6 KB, across a failover, can get `NOREPLICAS` after 0.9 s, where the client used to resend it silently. A shutdown takes up to 3 s longer within 5 s of such a pipeline. A stalled pipeline, or once a stream of increments, can fill the budget, and be evicted by a large request of another client.
+**What remains by choice.** A pause that ends within the 50 ms after a handover has released its replies, so one of 300 to 350 ms, is taken for a new pipeline. Every client that writes batches in a loop sends exactly then. Without the exemption, each of those would get a batch of errors at every planned failover, in place of a silent and safe resend. `send_a_client_that_has_waited_for_its_replies_to_the_next_primary` has these bytes and times.
+
+**Cost.** One new pipeline within 5 s of one above 6 KB, across a failover, can get `NOREPLICAS` after 0.9 s, where the client used to resend it silently. A shutdown takes up to 3 s longer within 5 s of such a pipeline. A stalled pipeline, or once a stream of increments, can fill the budget, and be evicted by a large request of another client. With a budget of 256 MB, such a stream ran at under half its rate for 7 s.
 
 **Tests.** Those of pauses and of the budget at the end of `tests/server/test_pipeline_safety.py`, and `crates/server/src/connection/machine/tests`, whose simulation again has three pauses of 0.7 s. `tests/known_issues/test_resent_pipelines.py` has cases 1, 2 and 4.

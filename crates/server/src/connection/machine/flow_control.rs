@@ -61,6 +61,9 @@ pub struct FlowControl {
     received_bytes: usize,
     /// Bytes by which the last interval fell short of the minimum, less those read ahead since.
     missing_bytes: usize,
+    /// The connection was overdue during the current shortage of the budget. It keeps the minimum rate
+    /// meanwhile, because its client would time out while the excess is executed.
+    was_overdue: bool,
     output_timeout: Duration,
     /// Since when the socket has accepted no output.
     output_stall_start: Option<Instant>,
@@ -75,6 +78,7 @@ impl FlowControl {
             interval_end: None,
             received_bytes: 0,
             missing_bytes: 0,
+            was_overdue: false,
             output_timeout,
             output_stall_start: None,
         }
@@ -152,9 +156,11 @@ impl FlowControl {
         let wait_duration = now - *self.wait_start.get_or_insert(now);
         let is_overdue = mode == ReadAheadMode::OverduePipeline
             || (mode == ReadAheadMode::Pipeline && wait_duration >= STALL_TIMEOUT);
+        self.was_overdue = is_overdue || (self.was_overdue && budget.is_low);
+        let has_capacity = !budget.is_low || (self.was_overdue && budget.has_pipeline_capacity);
         let is_due = (buffers.read_ahead_bytes < max_bytes && budget.has_read_ahead_capacity)
             || (is_overdue && budget.has_pipeline_capacity)
-            || (self.missing_bytes > 0 && mode != ReadAheadMode::Suspended && !budget.is_low)
+            || (self.missing_bytes > 0 && mode != ReadAheadMode::Suspended && has_capacity)
             || (self.output_stall_start).is_some_and(|start| now >= start + OUTPUT_STALL_TIMEOUT);
         (!is_due || !self.can_read(status)).then_some(interval_end)
     }

@@ -273,12 +273,12 @@ fn read_a_writing_pipeline_beyond_the_read_ahead_capacity_only_while_it_is_stall
 fn read_an_advancing_pipeline_with_an_increment_beyond_the_read_ahead_capacity_once() {
     let mut driver = Driver::new(&[Event::WritePermitAcquired, Event::IncrementSubmitted]);
     driver.status.budget.is_low = true;
-    for (has_capacity, expected_mib) in [(true, 0), (true, 64), (false, 0), (true, 0)] {
+    for (has_capacity, expected_kib) in [(true, 0), (true, 64 << 10), (false, 0), (true, 5 * 512)] {
         driver.status.budget.has_pipeline_capacity = has_capacity;
         driver.status.buffers.read_ahead_bytes = 0;
         driver.machine.finish_request();
         let byte_count = driver.count_read_ahead_bytes(Wait::Request(WaitReason::Other), 1000);
-        assert_eq!(byte_count, expected_mib << 20);
+        assert_eq!(byte_count, expected_kib << 10);
     }
 }
 
