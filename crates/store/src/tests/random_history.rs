@@ -166,10 +166,14 @@ impl History {
             0..100 => {
                 let extra_fields =
                     (0..self.random.random_range(0..3)).map(|_| self.generate_field());
-                WriteCommand::HashSet {
-                    key,
-                    fields: extra_fields.chain([field]).collect(),
-                    replies_ok: false,
+                let fields = extra_fields.chain([field]).collect();
+                match choice {
+                    0..90 => WriteCommand::HashSet {
+                        key,
+                        fields,
+                        replies_ok: false,
+                    },
+                    _ => WriteCommand::HashSetUnchecked { key, fields },
                 }
             }
             100..108 => WriteCommand::HashSetIfAbsent {

@@ -108,6 +108,10 @@ impl Model {
             WriteCommand::HashSet { key, fields, .. } => self
                 .set_fields(key, fields)
                 .map_or_else(create_error, Reply::Integer),
+            WriteCommand::HashSetUnchecked { key, fields } => {
+                self.store_fields(key, fields);
+                Reply::OK
+            }
             WriteCommand::HashSetIfAbsent { key, field, .. }
                 if self.get_value(key, field).is_some() =>
             {
@@ -240,7 +244,10 @@ impl Model {
         let mut indexes = self.indexes.iter().filter(|index| index.matches_key(key));
         indexes
             .all(|index| fields.iter().all(|field| index.accepts_field(field)))
-            .then_some(())?;
+            .then(|| self.store_fields(key, fields))
+    }
+
+    fn store_fields(&mut self, key: &Bytes, fields: &[(Bytes, Bytes)]) -> i64 {
         self.end_skipping(key);
         let stored_fields = &mut self.hashes.entry(key.clone()).or_default().fields;
         let old_field_count = stored_fields.len();
@@ -253,7 +260,7 @@ impl Model {
                 None => stored_fields.push(field.clone()),
             }
         }
-        Some((stored_fields.len() - old_field_count) as i64)
+        (stored_fields.len() - old_field_count) as i64
     }
 
     fn end_skipping(&mut self, key: &Bytes) {
