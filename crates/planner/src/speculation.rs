@@ -21,6 +21,7 @@ impl Planner {
         transactions: &[Transaction],
         now_unix_ms: u64,
     ) -> Option<PlannedBatch> {
+        let _gate = store.leadership_gate.try_lock()?;
         let mut end = (transactions.iter())
             .take_while(|transaction| transaction.iter().all(names_its_keys))
             .count();
@@ -60,7 +61,9 @@ impl Planner {
         store: &Store,
         state: &State,
     ) -> Result<(), PlanError> {
-        let continues_history = self.pop_applied_records(&state.cursor);
+        // A successor's records can have passed the positions of all pending ones.
+        let continues_history = self.pop_applied_records(&state.cursor)
+            && self.get_planned_cursor(state).record_hash == self.sweeps[1].0;
         let memory = self.memory.estimate_memory(store, state);
         let must_wait = !continues_history
             || self.pending.has_barrier()

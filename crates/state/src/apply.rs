@@ -129,6 +129,9 @@ impl Store {
             let log_index = first.cursor.log_index;
             (first.record.resolve_catalog(&self.state.read().catalog))
                 .map_err(|reason| ApplyError::Malformed { log_index, reason })?;
+            let begins_leadership = (first.record.find_lineage())
+                .is_some_and(|lineage| *lineage != self.state.read().catalog.lineage);
+            let _gate = begins_leadership.then(|| self.leadership_gate.lock());
             if first.record.epoch_links_digest.is_some() {
                 // The record's graph mode depends on the digest of the complete graphs.
                 self.link_pending_nodes(pending_links)?;

@@ -17,7 +17,7 @@ use crate::query_sampler::QuerySampler;
 use crate::slices::PublishedPosition;
 use crate::table::{Table, find_table};
 use crate::undo_log::UndoLog;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use vecgraft_model::{Cursor, Digests, Lineage, LogIndex, TableId};
@@ -57,6 +57,9 @@ pub struct State {
 pub struct Store {
     pub options: StoreOptions,
     pub apply_gate: RwLock<()>,
+    /// Held by a plan that runs beside `apply`, and while the first record of a leadership is applied.
+    /// Such a plan can tell the effects of its own records, but not those of a successor's.
+    pub leadership_gate: Mutex<()>,
     pub state: PublishLock<State>,
     /// Set before an entry changes anything.
     pub started_index: AtomicU64,
@@ -177,6 +180,7 @@ impl Store {
         Self {
             options,
             apply_gate: RwLock::default(),
+            leadership_gate: Mutex::default(),
             started_index: AtomicU64::new(state.cursor.log_index),
             publishing_index: AtomicU64::new(0),
             state: PublishLock::new(state),

@@ -329,3 +329,22 @@ fn serve_reads_during_a_large_transaction_that_creates_an_index() {
     let pause_count = apply_with_pauses(&primary, &follower, check_reads);
     assert!(pause_count > 0, "known issue: it takes one hold");
 }
+
+#[test]
+fn plan_nothing_ahead_during_or_after_the_first_record_of_a_successor() {
+    let (mut deposed, mut successor) = (Primary::new(1), Primary::new(1));
+    let create_transaction = |number| [vec![DataCommand::Write(set_point(number))]];
+    deposed.submit_batch(&create_transaction(0));
+    let leadership = Maintenance::BeginLeadership {
+        nonce: 1,
+        is_forced: false,
+    };
+    successor.run_batch(&[1, 2].map(create_transaction).concat(), &[leadership]);
+    let (store, planner) = (&deposed.store, std::sync::Mutex::new(deposed.planner));
+    let check_refusal = || {
+        let batch = (planner.lock().unwrap()).plan_ahead(store, &create_transaction(3), 0);
+        assert!(batch.is_none());
+    };
+    assert!(apply_with_pauses(&successor, store, check_refusal) > 0);
+    check_refusal();
+}
