@@ -51,3 +51,17 @@ Such data can exceed the limit after an upgrade. By the layout, short texts in a
 | 150 ranked searches with all tied; phrase searches; sorts by a text | 2.14; 0.94; 0.13 | 1.94; 0.56; 0.12 |
 
 In a profile of the 100 indexes, the largest differences were functions that the old build inlines. No new function took over 2.5%.
+
+**Full nodes of earlier releases.** Each was filled in 1 GiB until `OOM` at 544 MiB, killed, and started with this release. `used_memory` and the peak of the start, in MiB:
+
+| Written by | Documents | At 4, 48 and 256 shards | Peak |
+|---|---|---|---|
+| 0.4.0 | Graphs of 16 and of 32 dimensions | 539 to 543 | 800 |
+| 0.4.0 | A graph of 128 dimensions, which gains short codes (4 and 256 shards) | 586 | 742 |
+| 0.4.0 | 5.2M `FLAT` vectors of 4 dimensions | 533 to 549 | 881 |
+| 0.4.0 | 20 numbers | 546 to 553 | 672 |
+| 0.3.0 | 20 numbers (4 shards) | 600 | 716 |
+| 0.3.0 | 20 one-word texts (4 shards) | 740 | 919 |
+| 0.3.0 | 10 rare words, each eight times | [Does not start](bugs/load-killed-inside-a-segment.md) | |
+
+Counting the repetitions of rare words by row, in place of levels, was considered and not built. By calculation every threshold leaves some texts at 1.5 times their size in 0.3.0 or more, or makes others larger than in 0.4.0.

@@ -89,6 +89,24 @@ def test_keep_running_and_keep_files_that_do_not_fit_the_process(
     assert node.start().wait_until_serving().execute("DBSIZE") == key_count
 
 
+def test_keep_running_with_a_checkpoint_whose_indexes_do_not_fit_the_process(
+    small_cgroup: Path, cluster: Cluster
+) -> None:
+    """The data take 345 MiB, which only the rest of the process makes too much."""
+    node = cluster.start_primary()
+    node.execute("FT.CREATE", "index", "SCHEMA", "body", "TEXT")
+    for number in range(61):
+        words = random.Random(number).randbytes(40_000).hex(" ", 4)
+        node.execute("HSET", number, "body", " ".join([words] * 8))
+    node.execute("SAVE")
+    node.kill()
+    join_cgroup(node, small_cgroup).start()
+    wait_until(lambda: "bytes of memory" in node.get_info().get("detail", ""), "the sizes")
+    node.kill()
+    node.command_prefix = []
+    assert node.start().wait_until_serving().execute("DBSIZE") == 61
+
+
 def test_rejoin_with_an_empty_disk_under_the_limit_of_a_full_primary(cluster: Cluster) -> None:
     voters = cluster.start_voters(max_memory="8mb")
     voters[0].execute("HSET", "large", "field", bytes(24 * MIB))

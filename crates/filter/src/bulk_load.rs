@@ -22,6 +22,9 @@ use vecgraft_model::{FieldDefinition, FieldKind, IndexOptions};
 /// indexed field.
 const PREFETCH_DISTANCE: usize = 24;
 
+/// A build may be stopped after about this many values.
+const CHECKED_VALUE_COUNT: usize = 1 << 14;
+
 /// One bit for each offset of a segment, up to the highest one that is set.
 #[derive(Default)]
 struct OffsetSet(Vec<u64>);
@@ -88,6 +91,7 @@ impl FieldBuilder {
         row: u32,
         document: &impl DocumentFields,
         value: Option<&[u8]>,
+        may_continue: &dyn Fn() -> bool,
     ) {
         let (identifier, offset) = (&definition.identifier, row % SEGMENT_ROW_COUNT);
         match self {
@@ -109,7 +113,7 @@ impl FieldBuilder {
                     let mut fingerprint = NO_TERM;
                     let _turn = wait_for_large_value(value);
                     visit_terms(&definition.kind, value, |term| {
-                        terms.push_term(batch, term);
+                        terms.push_term(batch, term, may_continue);
                         let hash = hash_term(term);
                         fingerprint = add_term(fingerprint, compute_fingerprint(hash));
                         if is_text {
@@ -135,11 +139,11 @@ impl FieldBuilder {
         }
     }
 
-    fn finish_index(self, first_row: u32) -> FieldIndex {
+    fn finish_index(self, first_row: u32, may_continue: &dyn Fn() -> bool) -> FieldIndex {
         match self {
             Self::Terms(parts, present) => {
                 let terms = parts.map(|(mut terms, batch)| {
-                    terms.insert_batch(*batch);
+                    terms.insert_batch(*batch, may_continue);
                     terms
                 });
                 FieldIndex::Terms(LazyIndex(terms), present.to_bitmap(first_row))
@@ -160,7 +164,18 @@ impl FilterIndex {
     pub fn build_segment<Document: DocumentFields + Clone>(
         &self,
         segment_index: usize,
+        documents: Vec<(u32, Document)>,
+    ) -> Segment {
+        self.build_segment_while(segment_index, documents, &|| true)
+    }
+
+    /// Like [`Self::build_segment`], and calls `may_continue` about once for each MiB that it allocates.
+    /// Discard the result if that has failed.
+    pub fn build_segment_while<Document: DocumentFields + Clone>(
+        &self,
+        segment_index: usize,
         mut documents: Vec<(u32, Document)>,
+        may_continue: &dyn Fn() -> bool,
     ) -> Segment {
         let (definitions, mut members) = (&self.definition.fields, OffsetSet::default());
         let is_repeated =
@@ -182,7 +197,11 @@ impl FilterIndex {
             Box::<BlockBounds>::default(),
         );
         let mut values = vec![None; definitions.len()];
+        let checked_row_count = (CHECKED_VALUE_COUNT / (definitions.len() + 1)).next_power_of_two();
         for (rank, (row, document)) in documents.iter().enumerate() {
+            if rank & (checked_row_count - 1) == 0 && !may_continue() {
+                break;
+            }
             if let Some((_, document)) = documents.get(rank + PREFETCH_DISTANCE) {
                 document.prefetch_fields();
             }
@@ -190,7 +209,14 @@ impl FilterIndex {
             for ((builder, definition), &value) in builders.iter_mut().zip(definitions).zip(&values)
             {
                 let value = value.filter(|_| indexes_field(document, definition));
-                builder.push_document(definition, (options, &stop_words), *row, document, value);
+                builder.push_document(
+                    definition,
+                    (options, &stop_words),
+                    *row,
+                    document,
+                    value,
+                    may_continue,
+                );
             }
             if let Some(time) = get_expiry(document) {
                 expiries.push_value(row % SEGMENT_ROW_COUNT, time);
@@ -204,7 +230,7 @@ impl FilterIndex {
         builders.push(FieldBuilder::Numeric(expiries, expiring_offsets));
         let first_row = *get_segment_rows(segment_index).start();
         let fields = (builders.into_iter())
-            .map(|builder| builder.finish_index(first_row))
+            .map(|builder| builder.finish_index(first_row, may_continue))
             .chain([
                 FieldIndex::Keys(key_bounds),
                 FieldIndex::Rows(members.to_bitmap(first_row)),

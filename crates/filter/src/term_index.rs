@@ -23,6 +23,9 @@ use vecgraft_model::{FieldDefinition, FieldKind, IndexOptions};
 /// The cache misses of this many edits overlap.
 const PREFETCH_GROUP_SIZE: usize = 16;
 
+/// A bulk load may be stopped after this many terms, which take about 0.5 MiB at most with their repetitions.
+const CHECKED_TERM_COUNT: usize = 1024;
+
 /// Inserts or removes one posting.
 pub(crate) struct PostingEdit {
     term: TermBytes,
@@ -179,18 +182,30 @@ impl TermIndex {
         }
     }
 
-    /// The caller sets the fingerprints of the rows.
-    pub fn insert_batch(&mut self, mut batch: TermBatch) {
+    /// The caller sets the fingerprints of the rows. Terms are left out once `may_continue` fails.
+    pub fn insert_batch(&mut self, mut batch: TermBatch, may_continue: &dyn Fn() -> bool) {
         self.table.entries.reserve_terms(batch.count_terms());
-        batch.visit_terms(|term, rows| self.insert_postings(term, hash_term(term), rows));
+        let (mut term_count, mut is_stopped) = (0_usize, false);
+        batch.visit_terms(|term, rows| {
+            term_count += 1;
+            is_stopped = is_stopped || term_count % CHECKED_TERM_COUNT == 0 && !may_continue();
+            if !is_stopped {
+                self.insert_postings(term, hash_term(term), rows);
+            }
+        });
     }
 
     /// Adds a term of the current row of `batch`, and inserts the batch if it is full.
     #[inline]
-    pub fn push_term(&mut self, batch: &mut TermBatch, term: &[u8]) {
+    pub fn push_term(
+        &mut self,
+        batch: &mut TermBatch,
+        term: &[u8],
+        may_continue: &dyn Fn() -> bool,
+    ) {
         batch.push_term(term);
         if batch.is_full(term) {
-            self.insert_batch(batch.take_terms());
+            self.insert_batch(batch.take_terms(), may_continue);
         }
     }
 

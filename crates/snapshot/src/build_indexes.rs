@@ -16,6 +16,9 @@ use vecgraft_state::keyspace::{
     Keyspace, NodeFilters, RowLists, SegmentId, ShardLayout, SlotFilters, SlotSegmentId, Stripe,
 };
 
+/// What the build of a segment allocates between two checks.
+const STEP_BYTES: usize = 1 << 20;
+
 #[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
 enum SegmentTask {
     Node(SegmentId),
@@ -38,7 +41,7 @@ pub(crate) struct IndexBuilder {
     empty_filters: NodeFilters,
     node_filters: OnceLock<NodeFilters>,
     slot_filters: Mutex<Vec<SlotFilters>>,
-    /// Set once a task was left out for lack of memory.
+    /// Set once a task was left out or stopped for lack of memory.
     is_incomplete: AtomicBool,
 }
 
@@ -84,9 +87,7 @@ impl IndexBuilder {
         for index in list_task_order(&self.next_segment_index, segments.len()) {
             let (task, state) = &segments[index];
             state.call_once(|| match *task {
-                _ if self.is_incomplete.load(Ordering::Relaxed) || wait_for_memory(0).is_none() => {
-                    self.is_incomplete.store(true, Ordering::Relaxed)
-                }
+                _ if !self.has_memory() => {}
                 SegmentTask::Node(segment_id) => self.build_segment(segment_id, &node_rows),
                 SegmentTask::Slot(segment_id) => self.build_slot_segments(segment_id),
             });
@@ -102,6 +103,14 @@ impl IndexBuilder {
         })
     }
 
+    /// Waits for the memory of a step. Once that has failed, no thread continues.
+    fn has_memory(&self) -> bool {
+        if !self.is_incomplete.load(Ordering::Relaxed) && wait_for_memory(STEP_BYTES).is_none() {
+            self.is_incomplete.store(true, Ordering::Relaxed);
+        }
+        !self.is_incomplete.load(Ordering::Relaxed)
+    }
+
     /// Waits if another thread is indexing the stripe.
     fn index_stripe(&self, stripe_index: usize) -> &RowLists<u32> {
         self.node_rows[stripe_index].get_or_init(|| {
@@ -113,7 +122,8 @@ impl IndexBuilder {
     fn build_slot_segments(&self, segment_id: SlotSegmentId) {
         let stripe_indexes = self.layout.list_group_stripes(segment_id.group_index);
         let stripes = Vec::from_iter(stripe_indexes.map(|own| self.stripes[own as usize].read()));
-        let segments = segment_id.build_segments(self.layout, &self.catalog, &stripes);
+        let segments =
+            segment_id.build_segments(self.layout, &self.catalog, &stripes, &|| self.has_memory());
         let filters = &mut self.slot_filters.lock()[segment_id.group_index as usize];
         for (index_number, segment) in segments {
             (filters.open_filter(&self.catalog.indexes[index_number])).insert_segment(segment);
@@ -137,12 +147,12 @@ impl IndexBuilder {
         });
         let segment = if has_filter_fields || has_expiries {
             let documents = collect_documents(segment_id, node_rows, &stripes, |document| document);
-            filter.build_segment(segment_index, documents)
+            filter.build_segment_while(segment_index, documents, &|| self.has_memory())
         } else {
             // Reading the documents would cost a cache miss for each.
             let documents =
                 collect_documents(segment_id, node_rows, &stripes, |_| VectorOnlyDocument);
-            filter.build_segment(segment_index, documents)
+            filter.build_segment_while(segment_index, documents, &|| self.has_memory())
         };
         self.built_segments.lock().push((table_id, segment));
     }

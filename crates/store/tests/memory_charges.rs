@@ -274,3 +274,23 @@ fn index_short_texts_in_a_few_bytes_each_whether_dense_or_sparse() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn index_repeated_rare_words_in_about_the_memory_of_single_ones() {
+    let [single_bytes, repeated_bytes] = [1, 8].map(|repetition_count| {
+        let _lock = MEASUREMENT_LOCK.lock();
+        let mut primary = Primary::new(4);
+        let definition = create_definition("i", "", vec![("t", FieldKind::Text)]);
+        primary.write_one(WriteCommand::CreateIndex(definition.into()));
+        primary.write_all((0..10_000).map(|number| {
+            let text = format!("w{number} ").repeat(repetition_count);
+            fixture::set_field(&number.to_string(), "t", text)
+        }));
+        primary.store.get_used_bytes()
+    });
+    assert!(
+        repeated_bytes < 2 * single_bytes,
+        "known issue: each repetition is a term"
+    );
+}

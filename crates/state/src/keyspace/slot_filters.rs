@@ -105,12 +105,13 @@ impl SlotSegmentId {
     }
 
     /// Indexes the deferred slots of the group's `stripes` in this segment. Returns the segment of each
-    /// index that has one of them, with its number in `catalog`.
+    /// index that has one of them, with its number in `catalog`. Discard them if `may_continue` has failed.
     pub fn build_segments(
         self,
         layout: ShardLayout,
         catalog: &Catalog,
         stripes: &[impl Deref<Target = Stripe>],
+        may_continue: &dyn Fn() -> bool,
     ) -> Vec<(usize, Segment)> {
         // The members of each index, as indexes into `documents`.
         let mut members = vec![RoaringBitmap::new(); catalog.indexes.len()];
@@ -141,7 +142,10 @@ impl SlotSegmentId {
                 .iter()
                 .map(|index| documents[index as usize])
                 .collect();
-            (index_number, filter.build_segment(self.segment_index, rows))
+            (
+                index_number,
+                filter.build_segment_while(self.segment_index, rows, may_continue),
+            )
         };
         let members = members.into_iter().enumerate();
         (members
