@@ -18,16 +18,18 @@
    |---|---|
    | `consensus.state` | The log can be read. The node starts as with a damaged state. |
    | `log/status` | Always, and alone. The segments hold every entry. |
-   | A segment | The state and the status can be read, and a voter with usable data has a log that reaches the commit index in that status (`log_copies.rs`) |
+   | A segment | The state and the status can be read, and one of several voters has usable data and a log that reaches the commit index in that status (`log_copies.rs`) |
 
    So an outage of the whole disk changes no file, and an old and a lagging voter do not pass for a copy. Those were the losses of [the first attempt](read-error-at-start-loses-log.md).
 2. Without a primary, the node reloads its files unless a donor has promised a snapshot. A voter stops following, which leaves it as after a start.
 3. The primary must have the cluster id that the node's state names.
 
+**What failed.** The first version also accepted a lone primary whose log reached that index. An independent tester (a model) let one pass it with other writes, on an old disk, and the replica gave up the only copy of 100.
+
 **Rejected.** Comparing with the last synced entry: a killed primary often has a longer log than the others, and would never start.
 
 **Cost.** Such a start takes 20 s, in which the node answers nothing.
 
-**What remains.** A lone primary with an unreadable last segment exits, as with wrong bytes there: no other copy is certain to have its writes. The status can be 0.5 s behind the last commit, so writes of that time are unprotected if a second voter has an old disk too.
+**What remains.** A lone primary with an unreadable last segment exits, as with wrong bytes there: no other copy is certain to have its writes. So does its replica, if that primary has restarted since the replica's checkpoint. A proof there needs the id of the last committed entry, which only the segment holds. The status can be 0.5 s behind the last commit, so writes of that time are unprotected if a second voter has an old disk too.
 
-**Tests.** `tests/storage/test_unreadable_files.py`. Two of its tests had required the exit. One now requires that a short failure changes no file, and the other the exit beside a primary whose disk really is old.
+**Tests.** `tests/storage/test_unreadable_files.py`. One of its tests had required the exit of a voter, and now requires that a short failure changes no file.

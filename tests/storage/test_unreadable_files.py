@@ -133,26 +133,17 @@ def test_replace_an_unreadable_file_of_a_voter_while_the_others_have_a_primary(
     assert list(voter.data_directory.glob("*.damaged*"))
 
 
-@pytest.mark.parametrize("has_old_disk", [False, True])
-def test_replace_an_unreadable_log_only_if_the_restarted_lone_primary_has_its_writes(
-    cluster: Cluster, primary: Node, has_old_disk: bool
+def test_keep_an_unreadable_log_from_a_lone_primary_that_may_have_an_old_disk(
+    cluster: Cluster, primary: Node
 ) -> None:
     replica = cluster.start_replica(primary)
-    keys = StoredKeys(primary, key_count=200)
-    save_checkpoints([replica], keys)
-    image = copy_stopped_directory(primary)
-    cluster.wait_for_primary([primary.start()])
-    keys.write_batches(primary, 20)
-    assert replica.wait_until_serving(keys.get_position()).terminate() == 0
-    primary.kill()
-    cluster.wait_for_primary([primary.start(**({"data_dir": image} if has_old_disk else {}))])
+    save_checkpoints([replica], StoredKeys(primary, key_count=200))
+    replica.kill()
+    cluster.wait_for_primary([primary.restart()])
     preload_failing_reads(cluster, [replica]).hardlink_to(find_file(replica, "log/*.segment"))
 
-    if has_old_disk:
-        assert replica.spawn().wait_for_exit() != 0
-        assert not list(replica.data_directory.rglob("*.damaged*"))
-    else:
-        keys.check_node(replica.start())
+    assert replica.spawn().wait_for_exit() != 0
+    assert not list(replica.data_directory.glob("*.damaged*"))
 
 
 def test_keep_an_unreadable_log_from_the_voters_of_another_cluster(

@@ -33,12 +33,12 @@ pub async fn survey_before_force(
         let own = inspect_node(context).await?;
         let mut survey = Survey::default();
         survey.inspect_nodes(context, &own, true).await;
-        if let Some(address) = find_unforced_voter(context) {
-            survey.silent_addresses.remove(&address);
-        }
         let states: Vec<_> = (survey.nodes.iter().chain([&own]).map(|node| &node.state)).collect();
         check_primary_absence(&states)?;
         let indirect_nodes = survey.inspect_indirectly(context, &own.state).await;
+        if let Some(address) = find_unforced_voter(context) {
+            survey.silent_addresses.remove(&address);
+        }
         let may_wait = Instant::now() < deadline;
         let get_rank = |node: &PeerState| (node.get_log_rank(), node.address.clone());
         let contenders =

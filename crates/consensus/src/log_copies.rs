@@ -43,7 +43,8 @@ pub async fn find_log_copy(
     addresses.remove(&config.address);
     let has_copy = |node: &Inspection| {
         let peer = &node.state;
-        let has_entries = peer.last_index >= commit_index;
+        // A lone primary can have reached that index with other writes, on an old disk.
+        let has_entries = peer.last_index >= commit_index && !peer.is_alone();
         let is_complete = match &commit {
             Some(commit) if peer.history == Some(commit.history) => {
                 has_entries && peer.get_log_rank() >= commit.get_rank()

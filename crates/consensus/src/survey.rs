@@ -17,8 +17,8 @@ use vecgraft_model::NodeAddress;
 /// A node without a primary polls each of its seeds and voters twice in this time, which makes it known.
 pub const DISCOVERY_TIME: Duration = Duration::from_millis(250);
 
-/// Exceeds the time in which another node connects to a third and gets its answer.
-const INDIRECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// For another node to connect to a third, and to get its answer.
+const INDIRECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn has_complete_copy(context: &Context) -> bool {
     let host = context.host.get_state();
@@ -84,6 +84,20 @@ pub async fn inspect_address(
     call_any_node(network, address, create_request).await
 }
 
+/// Returns `None` if no node of this cluster exists at `address`.
+pub async fn inspect_if_present(
+    network: &dyn Network,
+    address: &str,
+    sender: Option<NodeAddress>,
+) -> Option<CallResult> {
+    match network.probe_presence(address).await {
+        Presence::Absent => None,
+        Presence::Silent => Some(Err("it does not answer".to_owned())),
+        Presence::Refusing(reason) => Some(Ok(Response::Refused(reason))),
+        Presence::Responsive => Some(inspect_address(network, address, sender).await),
+    }
+}
+
 /// The other nodes of this cluster, of all addresses that this node or any of them knows of.
 #[derive(Default)]
 pub struct Survey {
@@ -105,17 +119,10 @@ impl Survey {
     ) {
         let sender = probes_presence.then(|| own.state.address.clone());
         let survey_address = async |address: NodeAddress| {
-            let presence = match probes_presence {
-                true => context.network.probe_presence(&address).await,
-                false => Presence::Responsive,
-            };
-            let result = match presence {
-                Presence::Absent => None,
-                Presence::Silent => Some(Err(String::new())),
-                Presence::Refusing(reason) => Some(Ok(Response::Refused(reason))),
-                Presence::Responsive => {
-                    Some(inspect_address(&*context.network, &address, sender.clone()).await)
-                }
+            let (network, sender) = (&*context.network, sender.clone());
+            let result = match probes_presence {
+                true => inspect_if_present(network, &address, sender).await,
+                false => Some(inspect_address(network, &address, sender).await),
             };
             (address, result)
         };
@@ -144,14 +151,24 @@ impl Survey {
         }
     }
 
-    /// Asks the nodes that have answered to inspect their `primary_candidates` that have not.
-    pub async fn inspect_indirectly(&self, context: &Context, own: &PeerState) -> Vec<Inspection> {
-        let is_unknown = |address: &&NodeAddress| {
-            **address != own.address
-                && (self.nodes.iter()).all(|node| node.state.address != **address)
+    /// Asks the nodes that have answered to inspect their `primary_candidates` that seem absent. One that
+    /// exists for them, but is not inspected, counts as silent.
+    pub async fn inspect_indirectly(
+        &mut self,
+        context: &Context,
+        own: &PeerState,
+    ) -> Vec<Inspection> {
+        let is_unknown = |address: &NodeAddress| {
+            *address != own.address
+                && (self.nodes.iter()).all(|node| node.state.address != *address)
+        };
+        let is_absent = |address: &&NodeAddress| {
+            is_unknown(address)
+                && !self.silent_addresses.contains(*address)
+                && !self.refusals.contains_key(*address)
         };
         let calls = self.nodes.iter().flat_map(|node| {
-            let targets = node.primary_candidates.iter().flatten().filter(is_unknown);
+            let targets = node.primary_candidates.iter().flatten().filter(is_absent);
             targets.map(|target| {
                 let request = Request::Inspect {
                     sender: Some(own.address.clone()),
@@ -160,17 +177,20 @@ impl Survey {
                 };
                 let channel = context.network.open_channel(&node.state.address);
                 let timeout = scale_call_timeout(INDIRECT_TIMEOUT);
-                async move { channel.call(request, timeout).await }
+                async move { (target, channel.call(request, timeout).await) }
             })
         });
-        let results = join_all(calls.collect::<Vec<_>>()).await.into_iter();
-        let nodes = results.filter_map(|result| match result {
-            Ok(Response::Inspection(node)) => Some(*node),
-            _ => None,
+        let mut nodes = Vec::new();
+        for (target, result) in join_all(calls.collect::<Vec<_>>()).await {
+            match result {
+                Ok(Response::Inspection(node)) => nodes.push(*node),
+                Ok(Response::Pong) => {}
+                _ => drop(self.silent_addresses.insert(target.clone())),
+            }
+        }
+        nodes.retain(|Inspection { state, .. }| {
+            is_unknown(&state.address) && !state.conflicts_with(own.history) && !state.is_backup
         });
-        let is_other_node = |node: &PeerState| {
-            is_unknown(&&node.address) && !node.conflicts_with(own.history) && !node.is_backup
-        };
-        nodes.filter(|node| is_other_node(&node.state)).collect()
+        nodes
     }
 }

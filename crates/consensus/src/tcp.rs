@@ -77,7 +77,7 @@ impl Network for TcpNetwork {
         Box::pin(async move {
             // A handshake's timeout does not say whether the host has accepted the connection.
             let socket = timeout(
-                scale_call_timeout(CONNECT_TIMEOUT),
+                scale_call_timeout(CONNECT_TIMEOUT) + self.transport.get_delay(address),
                 TcpStream::connect(address),
             );
             if !matches!(socket.await, Ok(Ok(_))) {

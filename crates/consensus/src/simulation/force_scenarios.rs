@@ -118,6 +118,17 @@ fn force_no_replica_while_another_reaches_the_primary() {
 }
 
 #[test]
+fn force_no_replica_while_another_reaches_a_paused_primary() {
+    run_scenario(create_settings(1, 2), |world, _| async move {
+        stop_writes(&world).await;
+        cut_link(&world, 0, 1);
+        pause_node(&world, 0);
+        assert!(!try_force(&world, 1).await, "safety: the force passes");
+        resume_writes(&world).await;
+    });
+}
+
+#[test]
 fn force_another_voter_beside_one_that_waits_with_an_incomplete_force() {
     async fn force_other_voter() -> bool {
         let world = World::start(create_settings(3, 0));
