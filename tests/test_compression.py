@@ -187,6 +187,21 @@ def test_order_the_variants_of_a_product_by_their_vectors_from_the_first_query(
     assert get_vector_info(primary)["uses_fine_codes"]
 
 
+def test_rank_by_the_vectors_in_an_exact_search(cluster: Cluster, primary: Node) -> None:
+    model = EmbeddingModel(DIMENSION, 1)
+    vectors, queries = model.generate_vectors(ROW_COUNT), model.generate_vectors(20)
+    create_index(primary, "SQ4")
+    write_rows(primary, vectors, range(ROW_COUNT))
+    wait_for_fine_codes(primary)
+    replica = cluster.start_replica(primary, shards=6, vector_storage="remote").wait_until_serving()
+
+    for node in (primary, replica):
+        for query in queries:
+            answer = search_knn(node, 10, query, knn_options="HYBRID_POLICY ADHOC_BF")
+            expected = np.sort(1 - vectors.astype(np.float64) @ query)[:10]
+            assert answer.get_distances() == pytest.approx(expected, abs=1e-5)
+
+
 @pytest.mark.parametrize(
     ("name", "expected"),
     [("LVQ4", b"SQ4"), ("lvq4x4", b"SQ4"), ("LVQ8", b"SQ8"), ("LeanVec4x8", b"SQ8")],
