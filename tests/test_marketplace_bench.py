@@ -1,13 +1,16 @@
 """`vecgraft bench` with the marketplace workload. No test depends on a measured speed."""
 
+import itertools
 import json
 import os
 import subprocess
+import time
 from pathlib import Path
 
 import numpy as np
 
-from harness import Node, get_binary_path
+from harness import Cluster, Node, get_binary_path
+from harness.background import repeat_in_background
 
 KINDS = ["unfiltered", "unrelated", "correlated", "independent", "opposed", "conjunction"]
 
@@ -82,3 +85,23 @@ def test_check_price_writes_and_searches_through_a_router(tmp_path: Path) -> Non
     summary = run_bench(f"faults {faults} {load} --read-replicas 1", tmp_path)
     assert summary["check"]["violations"] == {}
     assert summary["check"]["routed_count"] > 0
+
+
+def test_compare_answers_while_the_position_moves(
+    cluster: Cluster, primary: Node, tmp_path: Path
+) -> None:
+    """The writes of an unused field stand for the audit of a large graph."""
+    run_bench(f"load --address {primary.address} --rows 3k --dimension 32", tmp_path)
+    replica = cluster.start_replica(primary, shards=3).wait_until_serving()
+    values = itertools.count()
+
+    def write_other_field() -> None:
+        primary.execute("HSET", "bench:dataset", "other", next(values))
+        time.sleep(0.03)
+
+    options = "--write-rate 200 --search-rate 50 --seconds 1 --recovery-seconds 30"
+    with repeat_in_background(write_other_field):
+        summary = run_bench(
+            f"record --address {primary.address},{replica.address} {options}", tmp_path
+        )
+    assert summary["check"]["answer_comparison_count"] >= 160

@@ -16,40 +16,21 @@ const QUERY_COUNT: u32 = 40;
 /// Changes nothing, but returns the position after every write that the primary has planned.
 const EMPTY_WRITE: &str = "DEL probe:absent";
 
-/// The writers must have stopped. If the primary's background work moves the position meanwhile, the
-/// answers are discarded unseen and fetched again.
+/// The writers must have stopped. The primary's background work can go on, so each search is sent
+/// to all nodes at once, and repeated until they answer at one position.
 pub fn record_idle_answers(recording: &mut Recording, timeout: Duration) -> Result<()> {
     let cluster = &recording.cluster;
-    let events = crate::wait_until("a constant position during the searches", timeout, || {
+    let min_position = crate::wait_until("the primary's position", timeout, || {
         let mut primary = cluster.connect_node(cluster.find_primary()?)?;
-        let position = call_with_position(&mut primary, EMPTY_WRITE)?;
-        let mut events = Vec::new();
-        for node in 0..cluster.addresses.len() {
-            events.extend(fetch_answers(recording, node, position)?);
-        }
-        let end_position = call_with_position(&mut primary, EMPTY_WRITE)?;
-        ensure!(
-            end_position == position,
-            "position moved from {position} to {end_position}"
-        );
-        Ok(events)
+        call_with_position(&mut primary, EMPTY_WRITE)
     })?;
-    recording.events.extend(events);
-    Ok(())
-}
-
-fn fetch_answers(recording: &Recording, node: usize, min_position: u64) -> Result<Vec<Event>> {
-    let mut connection = recording.cluster.connect_node(node)?;
     let (dataset, queries) = (&recording.shared.dataset, &recording.shared.queries);
-    let mut events = Vec::new();
-    if !holds_shared_graph(&connection.fetch_info()?) {
-        return Ok(events);
-    }
     let (filter_kind, sort_field) = match dataset.spec.has_fields {
         true => (FilterKind::Mixed, " SORTBY price DESC"),
         false => (FilterKind::None, ""),
     };
     let prefix = format!("WITHPOSITION MIN {min_position} FT.SEARCH {INDEX_NAME}");
+    let mut events = Vec::new();
     for query_index in 0..QUERY_COUNT.min(queries.get_count()) {
         let filter = dataset.create_filter(filter_kind, query_index);
         let mut fetch_answer = |query: &str, options: &str| {
@@ -59,22 +40,27 @@ fn fetch_answers(recording: &Recording, node: usize, min_position: u64) -> Resul
             let vector = bytemuck::cast_slice(queries.get_vector(query_index));
             arguments.extend([b"PARAMS", &b"2"[..], b"q", vector]);
             let sent_us = get_time_us();
-            let reply = connection.call_binary_command(&arguments)?;
-            let answer = IdleAnswer {
-                request: format!("{query} {options}"),
-                query_index,
-                position: reply.split_position()?.0,
-                reply_hash: xxh3_64(format!("{reply:?}").as_bytes()),
-            };
-            let kind = EventKind::IdleAnswer(answer.into());
-            events.push(Event::create_since(node, sent_us, kind));
-            anyhow::Ok(reply)
+            let mut replies = crate::wait_until("answers at one position", timeout, || {
+                fetch_replies_at_one_position(recording, &arguments)
+            })?;
+            for (node, reply) in &replies {
+                let answer = IdleAnswer {
+                    request: format!("{query} {options}"),
+                    query_index,
+                    position: reply.split_position()?.0,
+                    reply_hash: xxh3_64(format!("{reply:?}").as_bytes()),
+                };
+                let kind = EventKind::IdleAnswer(answer.into());
+                events.push(Event::create_since(*node, sent_us, kind));
+            }
+            anyhow::Ok(replies.pop().map(|(_, reply)| reply))
         };
         let create_knn =
             |neighbor_count| format!("{filter}=>[KNN {neighbor_count} @v $q AS score]");
         fetch_answer(&create_knn(10), "RETURN 2 score row")?;
-        let reply = fetch_answer(&create_knn(100), "LIMIT 80 20 RETURN 1 score")?;
-        if let Some(radius) = parse_first_score(reply.split_position()?.1)? {
+        if let Some(reply) = fetch_answer(&create_knn(100), "LIMIT 80 20 RETURN 1 score")?
+            && let Some(radius) = parse_first_score(reply.split_position()?.1)?
+        {
             let query = format!("@v:[VECTOR_RANGE {} $q]", radius.max(0.0));
             fetch_answer(&query, "LIMIT 0 100 NOCONTENT")?;
         }
@@ -82,7 +68,38 @@ fn fetch_answers(recording: &Recording, node: usize, min_position: u64) -> Resul
         fetch_answer(&filter.to_string(), &page)?;
         fetch_answer(&filter.to_string(), &(page + sort_field))?;
     }
-    Ok(events)
+    recording.events.extend(events);
+    Ok(())
+}
+
+/// Returns the reply of each node with the shared graph, or an error if their positions differ.
+fn fetch_replies_at_one_position(
+    recording: &Recording,
+    arguments: &[&[u8]],
+) -> Result<Vec<(usize, Reply)>> {
+    let mut connections = Vec::new();
+    for node in 0..recording.cluster.addresses.len() {
+        let mut connection = recording.cluster.connect_node(node)?;
+        if holds_shared_graph(&connection.fetch_info()?) {
+            connections.push((node, connection));
+        }
+    }
+    let replies = std::thread::scope(|scope| {
+        let threads = Vec::from_iter(connections.into_iter().map(|(node, mut connection)| {
+            scope.spawn(move || Ok((node, connection.call_binary_command(arguments)?)))
+        }));
+        (threads.into_iter())
+            .map(|thread| thread.join().expect("a search thread panicked"))
+            .collect::<Result<Vec<_>>>()
+    })?;
+    let positions = (replies.iter())
+        .map(|(_, reply)| Ok(reply.split_position()?.0))
+        .collect::<Result<Vec<_>>>()?;
+    ensure!(
+        positions.iter().all(|position| *position == positions[0]),
+        "positions are {positions:?}"
+    );
+    Ok(replies)
 }
 
 fn parse_first_score(reply: &Reply) -> Result<Option<f32>> {
