@@ -10,6 +10,8 @@ so requests that arrived during a long wait did not count. At 16,000 searches/s,
 
 **Fix.** Each connection counts its own unanswered searches as they arrive, and nothing else counts. Growth must exceed an eighth of a sample's answers.
 
+On a quiet machine, at 3ee7de8d, three runs had no refusal. Six runs that killed or cut off one of four replicas at 70% load failed no search.
+
 **What remains.** At load averages above 200, two of three runs still had refusals, by the router. In the one that was examined they began at the start, when its backlog built up, and the refused clients then returned as gradually as an open loop.
 A later run at a load average of 190 refused half of the searches for 20 s. Up to that point, clients that start over 0.5 s send exactly what an open loop sends through a pool of idle connections.
 Counting only pipelined searches and new connections would tell them apart once the pool is full. It was rejected by calculation: 10,000 connections at three times a capacity of 5,500/s fill in 0.9 s, at each check.

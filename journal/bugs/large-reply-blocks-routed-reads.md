@@ -8,6 +8,9 @@
 
 **Fix.** Batches and replies of over 1 MiB use a second connection, which opens at the first of them. A router or a peer ends a search 50 ms after its `TIMEOUT`, whatever the node does.
 
+That timer first failed a finished search whose reply waited for a slow read of the same batch, as a second tester found. A node now begins no read that can outlast
+the `TIMEOUT` of a finished one (`test_answer_a_search_with_a_timeout_before_a_later_read_ends`).
+
 **Result.** The slowest of 30,000 searches took 0.41 s, at a load average of 200. The router's loop still decodes such a reply in one step.
 
 **Cost.** Up to one more connection for each event loop and node.

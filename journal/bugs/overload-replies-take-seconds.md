@@ -19,6 +19,8 @@ The limit is suspended while more searches exceed it than are answered, so a wor
 
 **Result.** In that case the slowest reply takes 0.71 s, directly and routed. Timely answers are 1.1 to 1.2 of the capacity, as before. One run each, at a load average over 100.
 
+At 18M, at three times the capacity through a router and while ten replicas synced, the slowest reply took 0.72 s. With a donor and the primary killed at the peak it took 0.74 s. Later, near the capacity and outside an overload, single replies took 1.1 to 1.7 s.
+
 **Cost.** In an overload, a search of over about 0.3 s of CPU time gets no answer, and its work is wasted. The mark is a new message of version 5.
 
 **Tests.** `test_end_a_running_search_when_an_overload_begins`, `end_any_wait_of_a_search_that_has_met_an_overload`,

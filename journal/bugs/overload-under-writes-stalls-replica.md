@@ -16,6 +16,8 @@ grew faster than the age: each step of a cell scan went through all changes, and
 
 It returned with slower searches, until [learning of replaced links became cheap](../age-of-searches.md#later-the-catch-up-was-the-cost).
 
+With [the limit on replies](overload-replies-take-seconds.md), the script passes three times on a quiet machine: 0.66 to 0.79 in the overload, and 0.93 to 0.99 afterwards.
+
 **Tests.** `restore_the_same_words_from_merged_and_separate_deltas`, `discard_the_progress_of_a_waiting_search_once_writes_outweigh_it`,
 `keep_the_position_of_a_long_search_young_however_many_wait` and `refuse_a_started_search_before_the_one_ahead_of_it_ends`.
 The existing tests of equal answers under churn cover the incremental lists.

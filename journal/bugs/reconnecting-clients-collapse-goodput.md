@@ -18,6 +18,8 @@ A severe overload in which clients leave is checked after 2, 4 and then every 8 
 | 176 events | 0.19: refusals became too slow, and clients timed out again |
 | **256 events** | 0.29 to 0.65, and 0.09 at a load average of 470. With link-time optimization on a quieter machine, 0.46, 0.62 and 0.67. |
 
+At 3ee7de8d the script passes three times on a quiet machine, with 0.60 to 0.67. On a quarter of a core it gave 0.28.
+
 **What remains.** These clients offer seven times the capacity or more. A refusal takes 30 to 45 µs, half of it in the kernel, and 11,000 each second are needed to reply within their timeout. So a third to a half of the core is lost.
 
 **Cost.** Closed-loop clients that follow such an overload can be refused for 8 s instead of 2. The request of a connection that is reset during such a wait is not executed.

@@ -13,7 +13,7 @@ from harness.background import repeat_in_background
 from harness.certificate import create_certificate
 from harness.http_client import fetch_path
 from harness.products import build_search, load_products
-from harness.raw_client import RawClient
+from harness.raw_client import RawClient, encode_request
 from harness.router import create_router, get_statistic, start_router
 from harness.search import execute_commands
 
@@ -99,6 +99,19 @@ def test_time_out_a_position_that_no_node_reaches(cluster: Cluster, primary: Nod
     with pytest.raises(redis.ResponseError, match=r"TIMEOUT .* expected at least 1000"):
         router.execute("WITHPOSITION", "MIN", 1000, "HSET", "k", "f", 1)
     assert router.execute("EXISTS", "k") == 0
+
+
+def test_answer_a_search_with_a_timeout_before_a_later_read_ends(
+    cluster: Cluster, primary: Node
+) -> None:
+    primary.execute("FT.CREATE", "i", "SCHEMA", "text", "TEXT", "tag", "TAG")
+    execute_commands(primary, (("HSET", n, "text", "a c b c " * 6000) for n in range(300)))
+    search = encode_request("FT.SEARCH", "i", "@tag:{absent}", "TIMEOUT", 8000)
+    endless_search = encode_request("FT.SEARCH", "i", "|".join(['"a b"'] * 2000))
+    router = start_router(cluster, primary)
+    with RawClient(router.port) as client:
+        client.send_bytes(search + endless_search)
+        assert client.read_reply() == [0]
 
 
 def test_use_neither_of_two_clusters(cluster: Cluster) -> None:

@@ -152,7 +152,7 @@ def test_answer_a_lone_pipeline_that_keeps_growing(node: Node) -> None:
 
 def test_answer_pipelines_whose_upload_is_slow(node: Node) -> None:
     """Each piece has 4 searches, and ends inside one."""
-    request = encode_request(*SLOW_SEARCH)
+    request = encode_request(*SLOW_SEARCH, "PARAMS", 2, "unused", bytes(4096))
     with open_clients(node, 4) as clients:
         for piece in [request[:12], *[(request[12:] + request[:12]) * 4] * 150, request[12:]]:
             for client in clients:

@@ -39,6 +39,11 @@ impl Node {
         self.context.writes.is_accepting() && self.context.local.get_serving_store().is_some()
     }
 
+    /// Returns whether at least a batch of writes waits to be planned.
+    pub fn has_write_backlog(&self) -> bool {
+        self.context.writes.has_full_batch()
+    }
+
     /// Resolves once the write queue has capacity. Await it before each [`Self::submit`].
     pub async fn wait_for_write_capacity(&self) {
         self.context.writes.wait_for_capacity().await;

@@ -3,6 +3,7 @@
 
 use crate::kernel_queue::{DirectRead, KernelQueue, ReadBatch, create_signal};
 use crate::read_priority::yield_to_priority_reads;
+use crate::read_stall::UnfinishedRead;
 use crate::{AlignedBuffer, MAX_RANGE_COUNT};
 use parking_lot::Mutex;
 use std::cell::RefCell;
@@ -24,6 +25,7 @@ struct Owner {
     sender: oneshot::Sender<Outcome>,
     /// One of each for every unfinished read: of this queue, and of the device's.
     permits: [OwnedSemaphorePermit; 2],
+    _read: UnfinishedRead,
 }
 
 static SPARE_QUEUES: Mutex<Vec<KernelQueue<()>>> = Mutex::new(Vec::new());
@@ -50,6 +52,7 @@ pub(crate) fn read_blocking(
     let spare_queue = SPARE_QUEUES.lock().pop();
     let create_queue = || KernelQueue::new(MAX_RANGE_COUNT).inspect_err(report_setup_failure);
     let mut queue = spare_queue.or_else(|| create_queue().ok())?;
+    let _read = UnfinishedRead::begin_read();
     let mut finished_batch = queue.submit_reads(file, None, reads, take(buffer), ());
     while finished_batch.is_none() {
         queue.collect_batches(true, |(), _| {}, |batch| finished_batch = Some(batch));
@@ -119,7 +122,11 @@ impl DirectReads {
             acquire(device_permits).await.ok()?,
         ];
         let ((sender, receiver), signal) = (oneshot::channel(), self.signal.get_ref().as_fd());
-        let owner = Owner { sender, permits };
+        let owner = Owner {
+            sender,
+            permits,
+            _read: UnfinishedRead::begin_read(),
+        };
         if let Some(batch) =
             (self.queue.lock()).submit_reads(file, Some(signal), reads, take(buffer), owner)
         {

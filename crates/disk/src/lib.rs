@@ -9,6 +9,7 @@ mod directory;
 mod kernel_queue;
 mod page_cache;
 mod read_priority;
+mod read_stall;
 mod scattered_reader;
 mod step_hook;
 mod temporary_directory;
@@ -23,6 +24,7 @@ pub use directory::{
 pub use kernel_queue::MAX_RANGE_COUNT;
 pub use page_cache::CachedPages;
 pub use read_priority::ReadPriority;
+pub use read_stall::ReadStallDetector;
 pub use scattered_reader::{ScatteredBytes, ScatteredReader};
 pub use step_hook::StepHook;
 pub use temporary_directory::TemporaryDirectory;

@@ -8,6 +8,7 @@ use crate::MAX_RANGE_COUNT;
 use crate::device_queue::find_device_permits;
 use crate::direct_reads::{DirectReads, read_blocking};
 use crate::kernel_queue::DirectRead;
+use crate::read_stall::UnfinishedRead;
 use crate::{AlignedBuffer, BLOCK_BYTES, BlockFile, CachedPages};
 use parking_lot::RwLock;
 use std::cell::RefCell;
@@ -143,6 +144,7 @@ impl ScatteredReader {
         let later_offsets = missed_indexes.iter().skip(1).map(|&index| offsets[index]);
         file.prefetch_ranges(later_offsets, byte_count);
         for index in missed_indexes {
+            let _read = UnfinishedRead::begin_read();
             file.read_cached(bytes.get_range_mut(index), offsets[index])?;
             bytes.cached_mask |= 1 << index;
         }

@@ -6,7 +6,7 @@ use crate::advertised_address::resolve_advertised_address;
 use crate::backend::Backend;
 use crate::clients::ClientRegistry;
 use crate::event_loop::EventLoop;
-use crate::forwarding::{Forwarding, maintain_peers, measure_spare_loops};
+use crate::forwarding::{Forwarding, maintain_peers, measure_spare_loops, watch_disk_stalls};
 use crate::listener::{accept_connections, bind_listener};
 use crate::log_output::{create_log_writer, flush_log_output};
 use crate::memory_limits::watch_resident_memory;
@@ -141,6 +141,7 @@ async fn start_node(options: &ServerOptions, settings: Settings) -> anyhow::Resu
         server.node.set_searches_per_second(rate)
     }));
     tokio::spawn(measure_spare_loops(server.clone()));
+    tokio::spawn(watch_disk_stalls(server.clone()));
     if !options.no_forwarding {
         tokio::spawn(maintain_peers(server.clone()));
     }

@@ -120,11 +120,15 @@ impl Backlog {
     }
 
     pub fn is_full(&self) -> bool {
+        self.fills_batches(QUEUED_BATCH_COUNT)
+    }
+
+    pub fn fills_batches(&self, batch_count: usize) -> bool {
         let size = Size {
             write_count: self.writes.len(),
             byte_count: self.byte_count,
         };
-        size.fills_batches(QUEUED_BATCH_COUNT)
+        size.fills_batches(batch_count)
     }
 
     pub fn push_write(

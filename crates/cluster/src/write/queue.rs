@@ -118,6 +118,10 @@ impl WriteQueue {
         self.last_skipped_index.load(Ordering::Acquire)
     }
 
+    pub fn has_full_batch(&self) -> bool {
+        self.pending.lock().backlog.fills_batches(1)
+    }
+
     pub async fn wait_for_capacity(&self) {
         while self.is_full.load(Ordering::Acquire) {
             let capacity_freed = self.capacity_freed.notified();

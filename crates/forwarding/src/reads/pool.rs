@@ -161,9 +161,10 @@ impl LinkPool {
                 let behind_cost = policy.behind_cost
                     * u32::from(estimator.may_lack_position(min_position))
                     * (1 + u32::from(lagging_node == Some(estimator.target.identity)));
-                // Once a node has lacked the position, a busy voter may be the only one that has it.
-                let voter_cost =
-                    estimator.get_busy_voter_cost() * u32::from(policy.behind_cost.is_zero());
+                // Once a node has lacked the position, a busy voter may be the only one that has it. But its answer
+                // raises the connection's position again, so in an overload it would keep those reads.
+                let avoids_voter = policy.behind_cost.is_zero() || batch.is_sender_overloaded;
+                let voter_cost = estimator.get_busy_voter_cost() * u32::from(avoids_voter);
                 let added_cost = behind_cost + get_holder_cost(estimator, now) + voter_cost;
                 (estimator.target.has_all_vectors || !policy.needs_all_vectors).then(|| {
                     estimator

@@ -1,11 +1,16 @@
 //! Tells the upload of one long pipeline from requests that keep arriving. No I/O.
 //!
 //! Both make a backlog grow, but the client of an upload will wait for all replies. It sends as fast as the
-//! network or this process lets it, so its input pauses inside requests, or not at all.
+//! network or this process lets it, so its input almost never pauses between two requests.
 
-/// Pauses inside a request, beyond those between requests, that prove an upload. The network can split any request.
+/// A pause inside a request adds 1 to the score once this much has arrived without one between requests. The
+/// packets of any request can arrive one by one.
+const MIN_STEP_BYTES: usize = 16 << 10;
+/// A pause between requests subtracts this. An upload has one by chance.
+const BOUNDARY_SCORE: u8 = 2;
+/// An upload begins at this score, and ends at 0.
 const MAX_SCORE: u8 = 8;
-/// So does this much input without a pause.
+/// It also begins after this much input without any pause.
 const MAX_UNINTERRUPTED_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
@@ -13,9 +18,10 @@ pub struct UploadDetector {
     score: u8,
     is_upload: bool,
     /// Since the socket was last empty.
-    byte_count: usize,
-    /// Every request ends with a line feed, and few other parts of the input do.
-    ends_with_line_feed: bool,
+    uninterrupted_bytes: usize,
+    /// Since the last step or pause between requests.
+    step_bytes: usize,
+    last_byte: u8,
 }
 
 impl UploadDetector {
@@ -23,23 +29,29 @@ impl UploadDetector {
         self.is_upload
     }
 
-    pub fn record_input(&mut self, byte_count: usize, last_byte: Option<u8>) {
-        self.byte_count += byte_count;
-        self.ends_with_line_feed = last_byte == Some(b'\n');
-        if self.byte_count >= MAX_UNINTERRUPTED_BYTES {
-            (self.score, self.is_upload) = (MAX_SCORE, true);
+    /// `input` is what one read has returned.
+    pub fn record_input(&mut self, input: &[u8]) {
+        let (Some(&first_byte), Some(&last_byte)) = (input.first(), input.last()) else {
+            return;
+        };
+        if self.uninterrupted_bytes == 0 {
+            if self.last_byte == b'\n' && (first_byte == b'*' || first_byte.is_ascii_alphabetic()) {
+                (self.score, self.step_bytes) = (self.score.saturating_sub(BOUNDARY_SCORE), 0);
+            } else if self.step_bytes >= MIN_STEP_BYTES {
+                (self.score, self.step_bytes) = (MAX_SCORE.min(self.score + 1), 0);
+            }
         }
+        self.uninterrupted_bytes += input.len();
+        self.step_bytes += input.len();
+        self.last_byte = last_byte;
+        if self.uninterrupted_bytes >= MAX_UNINTERRUPTED_BYTES {
+            self.score = MAX_SCORE;
+        }
+        self.is_upload = self.score == MAX_SCORE || (self.is_upload && self.score > 0);
     }
 
     pub fn record_empty_socket(&mut self) {
-        if std::mem::take(&mut self.byte_count) == 0 {
-            return;
-        }
-        self.score = match self.ends_with_line_feed {
-            true => self.score.saturating_sub(1),
-            false => MAX_SCORE.min(self.score + 1),
-        };
-        self.is_upload = self.score == MAX_SCORE || (self.is_upload && self.score > 0);
+        self.uninterrupted_bytes = 0;
     }
 }
 
@@ -47,32 +59,46 @@ impl UploadDetector {
 mod tests {
     use super::*;
 
-    /// Returns the result after each piece, which the socket delivers alone.
-    fn receive_pieces(detector: &mut UploadDetector, last_bytes: &[u8]) -> Vec<bool> {
-        Vec::from_iter(last_bytes.iter().map(|&byte| {
-            detector.record_input(9000, Some(byte));
-            detector.record_empty_socket();
+    const SEGMENT_BYTES: usize = 1448;
+
+    fn encode_search(vector_bytes: usize) -> Vec<u8> {
+        let header = format!("*4\r\n$9\r\nFT.SEARCH\r\n$1\r\ni\r\n${vector_bytes}\r\n");
+        [
+            header.as_bytes(),
+            &vec![0; vector_bytes],
+            b"\r\n$9\r\nNOCONTENT\r\n",
+        ]
+        .concat()
+    }
+
+    /// Returns the result after each segment of `input`, which the socket delivers alone.
+    fn receive_segments(detector: &mut UploadDetector, input: &[u8]) -> Vec<bool> {
+        Vec::from_iter(input.chunks(SEGMENT_BYTES).map(|segment| {
+            detector.record_input(segment);
             detector.record_empty_socket();
             detector.is_upload()
         }))
     }
 
     #[test]
-    fn detect_an_upload_from_pauses_inside_requests_until_whole_requests_follow() {
-        let mut detector = UploadDetector::default();
-        assert!(!receive_pieces(&mut detector, &b"xx\n\n\n".repeat(100)).contains(&true));
-        assert!(!receive_pieces(&mut detector, &b"xxxx\n".repeat(100))[12..].contains(&false));
-        assert_eq!(
-            receive_pieces(&mut detector, &[b'\n'; 7])[5..],
-            [true, false]
-        );
+    fn tell_an_upload_from_single_requests_of_several_segments() {
+        for vector_bytes in [512, 3072, 16_384] {
+            let (mut detector, search) = (UploadDetector::default(), encode_search(vector_bytes));
+            assert!((0..500).all(|_| !receive_segments(&mut detector, &search).contains(&true)));
+            let results = receive_segments(&mut detector, &search.repeat(2000));
+            assert!(
+                !results[200..].contains(&false),
+                "vector_bytes {vector_bytes}"
+            );
+            (0..10).for_each(|_| drop(receive_segments(&mut detector, &search)));
+            assert!(!detector.is_upload());
+        }
     }
 
     #[test]
     fn detect_an_upload_that_never_pauses() {
         let mut detector = UploadDetector::default();
-        (0..64).for_each(|_| detector.record_input(16 << 10, Some(b'\n')));
-        detector.record_empty_socket();
+        (0..64).for_each(|_| detector.record_input(&encode_search(16 << 10)));
         assert!(detector.is_upload());
     }
 }

@@ -155,10 +155,10 @@ impl InputBuffer {
         self.request_counter.is_inside_request()
     }
 
-    pub fn get_last_byte(&self) -> Option<u8> {
-        (self.chunks.back())
-            .map_or(self.bytes.last(), |chunk| chunk.last())
-            .copied()
+    /// Returns the `byte_count` bytes that the last read has appended.
+    pub fn get_newest_bytes(&self, byte_count: usize) -> &[u8] {
+        let bytes = (self.chunks.back()).map_or(&self.bytes[..], |chunk| &chunk[..]);
+        &bytes[bytes.len().saturating_sub(byte_count)..]
     }
 
     pub fn get_read_ahead_bytes(&self) -> usize {

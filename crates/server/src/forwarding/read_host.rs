@@ -1,5 +1,6 @@
 //! Executes the batches of a link like the pipelines of clients, under the same admission and limits.
 
+use super::disk_stall::MIN_STALL;
 use super::encoding::{
     describe_malformed_request, encode_reply, encode_result, get_resp_version, parse_command,
     recycle_search,
@@ -98,8 +99,15 @@ impl ReadHost for LinkReader {
             .runtime
             .spawn(async move {
                 sender.wait_for_capacity().await;
-                // An error has set the end of the reply.
-                let _ = requester.execute_batch(&server, &batch).await;
+                tokio::select! {
+                    biased;
+                    // An error has set the end of the reply.
+                    _ = requester.execute_batch(&server, &batch) => {}
+                    () = received_reads.0.disk_stalled.notified() => {
+                        let error = CommandError::Loading("the disk of a node does not respond".into());
+                        requester.reply.end = BatchEnd::Refused(error);
+                    }
+                }
                 drop(received_reads);
                 requester.reply.queue_delay = server.estimate_link_delay(loop_index);
                 sender.send_reply(requester.reply, requester.charge);
@@ -119,6 +127,7 @@ impl Server {
         let estimate_delay = |index| self.admission.estimate_queue_delay(index);
         find_least_delay(self.list_spare_loops(loop_index), estimate_delay).1
             + self.read_pool.estimate_queue_delay()
+            + MIN_STALL * u32::from(self.forwarding.is_disk_stalled.load(Relaxed))
     }
 }
 
@@ -173,8 +182,16 @@ impl BatchRequester {
         server: &Server,
         batch: &ReadBatch,
     ) -> Result<(), CloseReason> {
-        let mut first_reply_time = None;
+        let (mut first_reply_time, mut min_timeout) = (None, Duration::MAX);
         for read in batch.reads.iter() {
+            // The finished replies wait for this read, which must not outlast their `TIMEOUT`.
+            let timeout = read.timeout.unwrap_or(Duration::MAX);
+            if self.receive_time.elapsed().saturating_add(timeout)
+                > min_timeout.saturating_add(MAX_BATCH_DURATION)
+            {
+                break;
+            }
+            min_timeout = min_timeout.min(timeout);
             if read.min_position > self.reply.position {
                 self.wait_for_position(server, read.min_position, batch.position_timeout)
                     .await;

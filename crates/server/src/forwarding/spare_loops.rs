@@ -13,13 +13,15 @@ use vecgraft_threads::{get_core_count, read_thread_cpu_time};
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The weight of a sample in the mean of the other threads' cores.
 const SAMPLE_WEIGHT: f32 = 0.2;
+/// No core is spare for this long after writes have queued. Their threads then leave cores idle while they wait for one another.
+const BACKLOG_PERIOD: Duration = Duration::from_secs(1);
 /// A core of which less is left counts as used.
 const MIN_SPARE_CORE_SHARE: f32 = 0.25;
 
 /// Keeps `Forwarding::spare_loop_count` current. It never returns.
 pub async fn measure_spare_loops(server: Arc<Server>) {
     let (loop_count, core_count) = (server.event_loops.len(), get_core_count());
-    let (mut last_totals, mut used_core_count) = (None, 0.0);
+    let (mut last_totals, mut used_core_count, mut backlog_time) = (None, 0.0, None);
     loop {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
         let status = server.node.get_status();
@@ -38,15 +40,21 @@ pub async fn measure_spare_loops(server: Arc<Server>) {
             _ => 0.0,
         };
         used_core_count += SAMPLE_WEIGHT * (sample - used_core_count);
-        let mut spare_count = count_spare_cores(core_count, used_core_count).min(loop_count);
-        let has_ready_peer = || {
-            let nodes = server.node.list_nodes();
-            (nodes.iter()).any(|node| node.is_ready && node.address != status.address)
-        };
-        if spare_count < loop_count && !has_ready_peer() {
+        backlog_time = (server.node.has_write_backlog().then(Instant::now)).or(backlog_time);
+        let backlog_age = backlog_time.map(|time| time.elapsed());
+        let mut spare_count =
+            count_spare_cores(core_count, used_core_count, backlog_age).min(loop_count);
+        if spare_count < loop_count && !server.has_ready_peer() {
             spare_count = loop_count;
         }
         (server.forwarding.spare_loop_count).store(spare_count, Relaxed);
+    }
+}
+
+impl Server {
+    pub(super) fn has_ready_peer(&self) -> bool {
+        let address = self.node.get_status().address;
+        (self.node.list_nodes().iter()).any(|node| node.is_ready && node.address != address)
     }
 }
 
@@ -60,7 +68,14 @@ async fn read_other_cpu_time(server: &Server) -> Duration {
 }
 
 /// It needs no headroom, because searches pause during a burst of writes.
-fn count_spare_cores(core_count: usize, used_core_count: f32) -> usize {
+fn count_spare_cores(
+    core_count: usize,
+    used_core_count: f32,
+    backlog_age: Option<Duration>,
+) -> usize {
+    if backlog_age.is_some_and(|age| age < BACKLOG_PERIOD) {
+        return 0;
+    }
     (core_count as f32 - used_core_count - MIN_SPARE_CORE_SHARE).ceil() as usize
 }
 
@@ -70,7 +85,9 @@ mod tests {
 
     #[test]
     fn offer_only_the_cores_that_writes_leave() {
-        let counts = [0.0, 0.6, 2.0, 4.8, 7.8, 9.0].map(|used| count_spare_cores(8, used));
+        let counts = [0.0, 0.6, 2.0, 4.8, 7.8, 9.0].map(|used| count_spare_cores(8, used, None));
         assert_eq!(counts, [8, 8, 6, 3, 0, 0]);
+        let count_after_backlog = |ms| count_spare_cores(8, 4.8, Some(Duration::from_millis(ms)));
+        assert_eq!([0, 900, 1100].map(count_after_backlog), [0, 0, 3]);
     }
 }

@@ -5,7 +5,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use vecgraft_forwarding::{LinkPool, RouterList, Routes, WriteServer};
 use vecgraft_transport::Transport;
 
@@ -17,6 +17,8 @@ pub struct LoopForwarding {
     pub(super) forwarded_search_count: AtomicU64,
     /// Reads of other processes that this loop has yet to answer.
     pub(super) received_read_count: AtomicUsize,
+    /// Returns those reads to their senders.
+    pub(super) disk_stalled: Notify,
     /// When this node last failed to reach the position of a forwarded answer.
     pub(super) lag_time: Mutex<Option<Instant>>,
 }
@@ -27,6 +29,7 @@ pub struct Forwarding {
     /// The routers that poll this node.
     pub polling_routers: RouterList,
     pub(super) is_voter: AtomicBool,
+    pub(super) is_disk_stalled: AtomicBool,
     /// The reads of other processes run on this many of the first event loops, or on one.
     pub(super) spare_loop_count: AtomicUsize,
     pub(super) accepted_link_count: AtomicUsize,
@@ -40,6 +43,7 @@ impl Forwarding {
             instance_id: rand::random(),
             polling_routers: RouterList::default(),
             is_voter: AtomicBool::new(false),
+            is_disk_stalled: AtomicBool::new(false),
             spare_loop_count: AtomicUsize::new(loop_count),
             accepted_link_count: AtomicUsize::new(0),
             write_server: WriteServer::default(),

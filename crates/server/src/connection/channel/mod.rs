@@ -366,7 +366,7 @@ impl<B: Backend> Channel<B> {
             Poll::Ready(0) => self.registration.record_end_of_input(),
             Poll::Ready(byte_count) => {
                 self.upload
-                    .record_input(byte_count, self.input.get_last_byte());
+                    .record_input(self.input.get_newest_bytes(byte_count));
                 self.update_search_backlog();
             }
             Poll::Pending => self.upload.record_empty_socket(),
