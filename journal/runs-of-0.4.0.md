@@ -101,3 +101,16 @@ Each limit is computed from the cost beside it. The linked costs were measured o
 | A replica's catch-up | [22 µs of CPU time](sync-critical-path.md#a-backlog) for each change | 545,000/s on 12 cores | 0.24 |
 | A new replica's first answer at 3M | 379 bytes for each document on the wire | 0.91 s at 10 Gbit/s | 0.37; the target is 0.87 |
 | All its data local | The raw copy | 10.5 s | 0.82 |
+
+## Upgrades
+
+These are single runs of `vecgraft bench upgrade --workload marketplace --rows 100k` with three voters, two read replicas and two routers, on 19 cores of a Xeon machine that had other load. The failures and the gap are those of the router with the main load. No run lost an acknowledged write or gave a wrong answer.
+
+| `--write-rate` | `--search-rate` | `--threads` of each process | Writes/s reached | Median write | Failed searches | Failed writes | Longest gap in writes |
+|---|---|---|---|---|---|---|---|
+| 3,000 | 100 | 4 | 3,200 | 7 ms | 0 of 13,337 | 0 | 82 ms |
+| 4,000 | 400 | 2 | 3,900 | 1.1 s | 60 of 31,675 | 4 | 247 ms |
+| 15,000 | 400 | 2 | 7,300 | 4.0 s | 52 of 31,296 | 0 | 446 ms |
+| 15,000 | 100 | 4 | 5,600 | 4.3 s | 0 of 17,082 | 0 | 712 ms |
+
+The last three runs overloaded the cluster, so upgrade only with capacity to spare for the node that is down. An upgrade at a sustained 15,000 writes/s is not measured.
