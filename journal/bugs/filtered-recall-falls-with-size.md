@@ -7,4 +7,4 @@
 - **Result** at 19.25M and the least effort, on 400 queries: recall@10 went from 0.949 to 0.971, and 0.962 without the lower tolerance. Recall@100 went from 0.953 to 0.975 without it.
   The 7% of these queries that a traversal answers have only about 0.92.
 - **Cost:** half as many vector reads more. The lower tolerance takes 24% more time at 3.85M matches, which [short codes](../short-codes.md) more than save.
-- **Test:** none, as it shows only among millions of matches. `scripts/measure_filters.py --fixed-effort` measures it.
+- **Test:** `tolerate_fewer_replaced_candidates_among_millions_of_matches` checks the tolerance. The recall differs only among millions of matches, where `scripts/measure_filters.py --fixed-effort` measures it.

@@ -114,7 +114,7 @@ pub(super) struct CoarseSearch {
     step_candidates: Vec<Candidate>,
     /// The expansions that its next run may use. The run subtracts its own.
     pub budget: usize,
-    /// The seeds from the cells would cost more than a scan of all.
+    /// The query is foreign, or the seeds from the cells would cost more than a scan of all.
     pub needs_cell_scan: bool,
     has_run: bool,
     has_met_group: bool,

@@ -435,6 +435,13 @@ impl SearchTask<'_> {
         if ending == Ending::Exhausted && self.lacks_matches(traversal) {
             return Ending::Abandoned;
         }
+        let candidates = traversal.beam.get_candidates();
+        if code_probe.is_some_and(|probe| {
+            self.is_query_clearly_foreign(probe, candidates, &mut coarse.lists)
+        }) {
+            coarse.needs_cell_scan = true;
+            return ending;
+        }
         for is_paused in [true, false] {
             // Both traversals draw on one budget, but neither can starve the other.
             let expanded_count = traversal.expanded_nodes.len();

@@ -11,9 +11,12 @@
 //! Invariant: the decision depends only on the query, the hits and the pinned version, and uses only
 //! operations that round alike on all platforms. `journal/far-hits.md` has the measurements.
 
+use super::beam::Candidate;
+use super::cell_seeds::measure_spread;
 use super::link_probe::{LinkLists, LinkProbe};
 use super::near_cells::NearCell;
 use super::probe::{CodeProbe, ExactProbe, Probe};
+use super::task::SearchTask;
 use super::{Neighbor, RowReader, SearchMethod, SearchQuery, SearchScratch};
 use crate::cells::centroids::Centroids;
 use crate::config::MAX_ROW_WIDTH;
@@ -21,6 +24,7 @@ use crate::graph::View;
 use crate::{Graph, VectorSource};
 use std::mem::take;
 use vecgraft_distance::DistancePredictions;
+use vecgraft_model::SlotIndex;
 
 /// The nearest hits that are judged.
 const JUDGED_HIT_COUNT: usize = 10;
@@ -54,6 +58,9 @@ const MAX_SCATTERED_HIT_COUNT: usize = 128;
 /// the first, or than the second if its hits are isolated or as near as chance, or the third if the judged
 /// ones are scattered.
 const MAX_EXCESS_PRODUCTS: [f32; 3] = [2.0, 0.9, 1.4];
+/// A traversal ends early for a scan if its hits are within this spread, as near as chance, and have this product.
+const MAX_EARLY_SPREAD: f32 = 0.7;
+const MAX_EARLY_EXCESS_PRODUCT: f32 = 4.0;
 /// Without cells it is foreign if its hits are as near as chance, or if their links are this many times
 /// shorter than the way to them.
 const MAX_LINK_MULTIPLE: f32 = 2.6;
@@ -269,6 +276,43 @@ impl Observation {
         };
         self.relative_distance > MIN_UNUSUAL_DISTANCES[1]
             && (NearCell::list_nearest(probe, centroids, 1).first()).is_some_and(is_far)
+    }
+}
+
+impl SearchTask<'_> {
+    /// Returns whether the sorted `candidates` of an unfinished traversal already show that a scan will follow it.
+    pub fn is_query_clearly_foreign(
+        &self,
+        mut probe: CodeProbe<'_>,
+        candidates: &[Candidate],
+        lists: &mut LinkLists,
+    ) -> bool {
+        let Some(candidates) = candidates
+            .get(..JUDGED_HIT_COUNT)
+            .filter(|_| self.query.judges_hits() && self.filter.is_none() && self.bands.is_empty())
+        else {
+            return false;
+        };
+        let nodes = candidates.iter().map(|one| one.get_node());
+        if !measure_spread(&mut probe, nodes, lists).is_some_and(|spread| spread < MAX_EARLY_SPREAD)
+        {
+            return false;
+        }
+        let hits = Vec::from_iter(candidates.iter().map(|one| Neighbor {
+            node: SlotIndex(one.get_node()),
+            distance: one.get_distance(),
+        }));
+        let (judged, buffers) = (
+            (&hits[..], hits[hits.len() - 1].distance),
+            &mut Default::default(),
+        );
+        observe_hits(&mut probe, (self.view, self.rows), judged, buffers)
+            .filter(|observation| observation.relative_distance > MIN_CHANCE_DISTANCE)
+            .and_then(|observation| {
+                let graph = (self.graph, self.view);
+                observation.is_foreign_to_cells(probe, graph, judged, MAX_EARLY_EXCESS_PRODUCT)
+            })
+            .unwrap_or(false)
     }
 }
 

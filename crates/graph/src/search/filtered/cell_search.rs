@@ -251,6 +251,13 @@ impl Graph {
     }
 }
 
+/// Returns the candidates that the last doubling of the work may replace among `match_count` matches.
+fn compute_max_replaced_count(query: SearchQuery<'_>, match_count: f64) -> usize {
+    let size_ratio = (match_count as f32 / REFERENCE_MATCH_COUNT).max(1.0);
+    let fraction = query.get_max_replaced_fraction() / f64::from(compute_power(size_ratio, 8));
+    (fraction * query.get_scan_width() as f64).round() as usize
+}
+
 /// Fills `scan.nearest`, until the first `query.get_scan_width()` are stable or all cells have been read.
 fn run_rounds(
     scan: &mut CellScan,
@@ -260,10 +267,7 @@ fn run_rounds(
     size: &FilterSize,
 ) {
     let stable_count = query.get_scan_width();
-    let size_ratio = (size.match_count as f32 / REFERENCE_MATCH_COUNT).max(1.0);
-    let max_replaced_fraction =
-        query.get_max_replaced_fraction() / f64::from(compute_power(size_ratio, 8));
-    let max_replaced_count = (max_replaced_fraction * stable_count as f64).round() as usize;
+    let max_replaced_count = compute_max_replaced_count(query, size.match_count);
     // Only its budget ends the traversal.
     traversal.start_run(BeamLimits {
         distance_margin: f32::MAX,
@@ -324,4 +328,21 @@ fn follow_links(scan: &mut CellScan, traversal: &mut Traversal, task: &mut CellT
             .copied(),
     );
     merge_candidates(&mut scan.nearest, candidates.into_iter(), task.width);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// With 22 among 3,850,000 matches, an opposed filter had a recall of 0.962 in place of 0.971.
+    #[test]
+    fn tolerate_fewer_replaced_candidates_among_millions_of_matches() {
+        let query = SearchQuery {
+            result_count: 10,
+            effort: 64,
+            ..SearchQuery::default()
+        };
+        let counts = [50e3, 500e3, 3850e3].map(|count| compute_max_replaced_count(query, count));
+        assert_eq!(counts, [22, 22, 17]);
+    }
 }
