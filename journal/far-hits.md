@@ -143,8 +143,8 @@ On 1M `text` vectors, an unfiltered search reads 13,800 codes in place of 11,400
 
 ## What remains
 
-- **The scan is linear**, and a frequent query that needs one pays for it each time. A series query at 300,000 reads half as many bytes as a scan of all codes.
-- **The farthest sixth of the `text` queries at 19M has 0.94 at `k` = 10.** Their missing neighbors share a rare word with them and lie in other categories. Three more levels give 0.968 for four times the cost, 256 seeded
+- **The scan is linear**, and only a frequent query [avoids it](listed-queries.md). A series query at 300,000 reads 0.49 as many bytes as a scan of all codes, and read 0.55 before its traversal ended early.
+- **The farthest sixth of the `text` queries had 0.94 at `k` = 10** at 19M. With the later seeds, one run at 18M measured 0.968 ± 0.005. Their missing neighbors share a rare word with them and lie in other categories. Three more levels give 0.968 for four times the cost, 256 seeded
   cells 0.942, and a cell search 0.964. [Calibration](stable-calibration.md) raises the effort for them.
 - Brand names on real embeddings miss one or two neighbors each, which no observation predicts well: the best caught 40% of those misses in 5% of the ordinary queries.
 - A range near the mean of many Gaussian clusters finds 0.984 of its matches, which are single extreme members of up to ten clusters.

@@ -14,11 +14,9 @@ ranges, an index without a calibration, and a K whose beam is too wide.
 - `SCAN_LEVEL` is the least effort and then a scan of the cells, and calibration measures it. Only if that misses too, `EXACT_LEVEL` scans the codes. Above 32 MiB, only the request
   or the schema can demand an exact search. The log shows each topic's levels.
 - The widest traversals cost more than that scan. So from about 600,000 vectors on, one that has expanded 8,192 nodes and 1/512 of all ends, and the scan follows.
-- A scan for 7% of the searches would still halve the capacity. So a frequent unfiltered query that scans, or has a high level, is *exempt* if the least effort finds 80% of its neighbors:
-  it runs at that effort without a check, and ranks the replicated rest. One that finds less keeps its scan, because it would also miss new vectors until its next measurement.
-  The entry has the format of a `FrequentQuery`, with a hash that earlier releases never look up.
+- A scan for 7% of the searches would still halve the capacity. So a costly frequent query gets a [list of its nearest nodes](../listed-queries.md).
 - Match estimates sampled at most 64 segments, so above 16.8M rows a tenant could count as empty, and was scanned. Uneven matches are now counted in up to 1,024.
 
-**Cost.** Each measured unfiltered query takes two more searches at the least effort.
+**Cost.** That of the lists. At 18M the marketplace then ran for 30 minutes without a change of the effort.
 
-**Tests.** `crates/store/tests/search/scan_levels.rs`, `avoid_exact_searches_in_a_topic_that_all_traversals_miss` and `exempt_only_the_frequent_queries_that_are_costly_and_mostly_found`.
+**Tests.** `crates/store/tests/search/scan_levels.rs`, `avoid_exact_searches_in_a_topic_that_all_traversals_miss` and `list_only_the_queries_that_are_costly_and_frequent_for_their_index`.

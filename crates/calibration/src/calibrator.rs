@@ -2,6 +2,7 @@
 
 use crate::decision::TableEvidence;
 use crate::graph_summary::GraphSummary;
+use crate::listed_queries::ListedQueries;
 use crate::probe::{ProbeResult, Prober};
 use crate::query_window::{QueryWindow, limit_windows};
 use crate::scan_schedule::{DEFAULT_NODES_PER_PROBE, ScanSchedule};
@@ -14,10 +15,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use vecgraft_graph::{Graph, SearchScratch, VectorSource};
 use vecgraft_memory::get_process_memory_limit;
-use vecgraft_model::{Filter, SlotIndex, TableId};
+use vecgraft_model::{ClusterVersion, Filter, SlotIndex, TableId};
 use vecgraft_search::SearchContext;
 use vecgraft_state::Store;
-use vecgraft_state::effort::{Calibration, EffortModel, MIN_MEASUREMENT_COUNT};
+use vecgraft_state::effort::{Calibration, EffortModel, ListChange, MIN_MEASUREMENT_COUNT};
 use vecgraft_state::query_sampler::{decode_query, push_bounded};
 use vecgraft_state::search_cost::is_traversal_useful;
 use vecgraft_state::table::Table;
@@ -70,12 +71,18 @@ struct TableState {
     /// The unfiltered queries and the filtered ones, so that neither displace the others.
     windows: [QueryWindow; 2],
     scan_schedules: [ScanSchedule; 3],
+    listed_queries: ListedQueries,
+    /// A change of a list, which the next step continues.
+    list_change: Option<ListChange>,
+    logged_list_count: usize,
     last_step_time: Option<Instant>,
 }
 
 pub struct CalibrationStep {
     /// Set if it should replace the current one.
     pub calibration: Option<Arc<Calibration>>,
+    /// Only on the shared graph.
+    pub list_change: Option<ListChange>,
     /// The time to wait before the next step, to stay within the CPU budget.
     pub pause: Duration,
 }
@@ -136,14 +143,19 @@ impl Calibrator {
             .min_by_key(|(priority, time, _)| (*priority != Priority::First, *time))?;
         let start_cpu_time = get_thread_cpu_time();
         let result = self.measure_table(store, &observation, priority);
+        let list_change = self
+            .tables
+            .get(&observation.table.id)
+            .and_then(|state| state.list_change.clone());
         let pause_factor = match priority {
-            Priority::Routine => ROUTINE_PAUSE_FACTOR,
+            Priority::Routine if list_change.is_none() => ROUTINE_PAUSE_FACTOR,
             _ => URGENT_PAUSE_FACTOR,
         };
         let cpu_time = get_thread_cpu_time().saturating_sub(start_cpu_time);
         let pause = (cpu_time * pause_factor).min(cpu_time.max(LONG_PAUSE));
         Some(CalibrationStep {
             calibration: result,
+            list_change,
             pause,
         })
     }
@@ -209,6 +221,27 @@ impl Calibrator {
                 push_bounded(&mut state.stored_probes, probe, state.max_stored_count);
             }
         }
+        let has_lists = store.holds_shared_graph()
+            && store.state.read().catalog.cluster_version >= ClusterVersion::V5;
+        // The lists are those from before this step's scans.
+        state.list_change = (model.shared.as_ref().filter(|_| has_lists)).and_then(|calibration| {
+            state
+                .listed_queries
+                .plan_change(&state.windows[0], calibration, &mut prober)
+        });
+        let list_count = model
+            .shared
+            .iter()
+            .flat_map(|calibration| calibration.iterate_lists())
+            .filter(|(_, list)| list.is_complete)
+            .count();
+        if std::mem::replace(&mut state.logged_list_count, list_count) != list_count {
+            tracing::info!(
+                table_id = table.id.0,
+                list_count,
+                "frequent queries with node lists"
+            );
+        }
         (state.scan_schedules, state.last_step_time) = (scan_schedules, Some(Instant::now()));
         (state.windows.iter_mut()).for_each(|window| window.drop_outdated_results(version));
         let evidence = TableEvidence {
@@ -225,8 +258,7 @@ impl Calibrator {
         let calibration = evidence.select_calibration(current, shared)?;
         let efforts = summarize_efforts(&calibration);
         if current.map(summarize_efforts).as_ref() != Some(&efforts) {
-            let exempt_query_count = calibration.split_frequent_queries().1.len();
-            tracing::info!(table_id = table.id.0, unfiltered = ?efforts[0], filtered = ?efforts[1], exempt_query_count, "new search effort");
+            tracing::info!(table_id = table.id.0, unfiltered = ?efforts[0], filtered = ?efforts[1], "new search effort");
         }
         Some(Arc::new(calibration))
     }
@@ -300,7 +332,8 @@ impl TableState {
         {
             Some(Priority::Urgent)
         } else {
-            (has_new_queries || has_graph_changed).then_some(Priority::Routine)
+            (has_new_queries || has_graph_changed || self.list_change.is_some())
+                .then_some(Priority::Routine)
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Turns all measurements of a table into its next calibration.
 
 use crate::fine_codes::FineRecalls;
-use crate::frequent_queries::{has_nodes, select_exempt_queries, select_frequent_queries};
+use crate::frequent_queries::{has_nodes, select_frequent_queries};
 use crate::measurement::{Measurement, WIDEST_LEVELS};
 use crate::probe::ProbeResult;
 use crate::query_window::QueryWindow;
@@ -29,9 +29,9 @@ impl TableEvidence<'_> {
         current: Option<&Calibration>,
         shared: Option<&Calibration>,
     ) -> Option<Calibration> {
-        let (current_queries, exempt_queries) =
+        let (current_queries, _) =
             (current.map(Calibration::split_frequent_queries)).unwrap_or_default();
-        let mut frequent_queries =
+        let frequent_queries =
             select_frequent_queries(self.windows, current_queries, self.target_recall);
         let select_efforts =
             |fine_recalls| self.select_efforts(current, shared, &frequent_queries, fine_recalls);
@@ -49,15 +49,9 @@ impl TableEvidence<'_> {
             });
         let uses_fine_codes = fine_efforts.is_some();
         let efforts = fine_efforts.or_else(|| select_efforts(None))?;
-        frequent_queries.extend(select_exempt_queries(
-            &self.windows[0],
-            exempt_queries,
-            &efforts[0],
-            self.target_recall,
-        ));
         let is_unchanged = current.is_some_and(|current| {
             let mut pairs = (current.efforts.as_flattened().iter()).zip(efforts.as_flattened());
-            current.frequent_queries == frequent_queries
+            current_queries == frequent_queries
                 && current.uses_fine_codes == uses_fine_codes
                 && pairs.all(|(old, new)| is_equivalent(old, new))
         });

@@ -4,7 +4,7 @@ use crate::query_window::{QueryProbe, QueryWindow};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use vecgraft_model::SlotIndex;
-use vecgraft_state::effort::{EffortLevels, FrequentQuery, KindEffort};
+use vecgraft_state::effort::{EffortLevels, FrequentQuery};
 
 /// With about ten nodes for each, they add 3 KiB to the catalog.
 const MAX_QUERY_COUNT: usize = 64;
@@ -12,8 +12,6 @@ const MAX_QUERY_COUNT: usize = 64;
 const MAX_NODE_COUNT: usize = 128;
 /// Of the 1,024 samples in a window.
 const MIN_SAMPLE_COUNT: usize = 3;
-/// A search is costly from this many levels above the least one, which cost about three times as much.
-const COSTLY_LEVEL_COUNT: u8 = 4;
 
 /// Returns `current` unless a frequent query below `target_recall` misses a node that it lacks.
 pub(crate) fn select_frequent_queries(
@@ -54,48 +52,6 @@ pub(crate) fn select_frequent_queries(
         missed_nodes,
     };
     nodes_by_hash.into_iter().map(create_query).collect()
-}
-
-/// Returns the frequent queries of the unfiltered `window` that scan or get a high level from `efforts`, although
-/// the least effort finds most of their neighbors. One query can be a tenth of all searches.
-pub(crate) fn select_exempt_queries(
-    window: &QueryWindow,
-    current: &[FrequentQuery],
-    efforts: &[KindEffort; 2],
-    target_recall: f32,
-) -> Vec<FrequentQuery> {
-    let costly_level = EffortLevels::from_target_recall(target_recall).beam + COSTLY_LEVEL_COUNT;
-    // A new primary has not sampled these yet.
-    let kept_queries = current.iter().filter(|_| !window.is_full());
-    let mut queries = BTreeMap::from_iter(kept_queries.map(|old| (old.vector_hash, old.clone())));
-    let mut probes = Vec::from_iter(window.count_samples());
-    probes.sort_by_key(|&(probe, sample_count)| (Reverse(sample_count), probe.query_hash));
-    for (QueryProbe { result, .. }, sample_count) in probes {
-        let vector_hash = FrequentQuery::compute_exempt_hash(result.vector_hash);
-        let old_query = FrequentQuery::find_query(current, vector_hash);
-        let has_costly_level = |effort: &KindEffort| {
-            let far_queries = (effort.far_queries)
-                .filter(|far| result.measurements[0].distance >= far.min_distance);
-            let far_levels = far_queries.map(|far| far.levels).unwrap_or_default();
-            (effort.find_levels(|| result.sketch).raise_to(far_levels)).beam >= costly_level
-        };
-        queries.remove(&vector_hash);
-        if let Some(search) = &result.unchecked_search
-            && queries.len() < MAX_QUERY_COUNT
-            && (old_query.is_some() || sample_count >= MIN_SAMPLE_COUNT)
-            && (search.avoids_scan || efforts.iter().any(has_costly_level))
-        {
-            let query = old_query
-                .filter(|_| has_nodes(current, vector_hash, &search.missed_nodes))
-                .cloned()
-                .unwrap_or_else(|| FrequentQuery {
-                    vector_hash,
-                    missed_nodes: search.missed_nodes.clone(),
-                });
-            queries.insert(vector_hash, query);
-        }
-    }
-    queries.into_values().collect()
 }
 
 pub(crate) fn has_nodes(queries: &[FrequentQuery], vector_hash: u64, nodes: &[SlotIndex]) -> bool {

@@ -9,6 +9,8 @@
 //! 2. A hard topic gets an effort of its own (`topics`), and so do the farthest queries (`far_queries`).
 //! 3. A budget rises, which costs only the searches that reach it, or else the beam (`selection`).
 //!
+//! A frequent query that is costly gets a list of its nearest nodes (`listed_queries`).
+//!
 //! It also decides whether the distances of a field with `COMPRESSION` come from its `fine_codes`.
 //!
 //! The result travels in the stream, so every node turns a request into the same effort.
@@ -21,6 +23,7 @@ mod fine_misses;
 mod frequent_queries;
 mod graph_summary;
 mod groups;
+mod listed_queries;
 mod measurement;
 mod probe;
 mod query_window;

@@ -21,18 +21,6 @@ const WIDE_EFFORT: u32 = 1600;
 const WIDE_DISTANCE_MARGIN: f32 = 0.35;
 const WIDE_BUDGET_FACTOR: u32 = 1000;
 
-/// A search without a check may miss this share of its neighbors. It would also miss as many new vectors.
-const MAX_UNCHECKED_MISS_SHARE: f32 = 0.2;
-
-/// The searches for one query at the least effort, without a check of their hits.
-#[derive(Clone)]
-pub(crate) struct UncheckedSearch {
-    /// Sorted and distinct.
-    pub missed_nodes: Vec<SlotIndex>,
-    /// With the check, one of them ends in a scan.
-    pub avoids_scan: bool,
-}
-
 /// The result for one query.
 #[derive(Clone)]
 pub(crate) struct ProbeResult {
@@ -44,8 +32,8 @@ pub(crate) struct ProbeResult {
     pub fine_miss_rates: Option<FineMissRates>,
     /// An unfiltered search has ended in a scan, so its recall says nothing of a traversal.
     pub needs_scan: bool,
-    /// `None` with a filter, or if a search without a check misses too much.
-    pub unchecked_search: Option<UncheckedSearch>,
+    /// An unfiltered search ends in a scan at the least effort.
+    pub scans_at_least_effort: bool,
     pub vector_hash: u64,
     pub sketch: QuerySketch,
 }
@@ -108,7 +96,7 @@ impl Prober<'_> {
         Some(ProbeResult {
             needs_scan: self.scratch.work.method >= Some(SearchMethod::CodeScan),
             measurements,
-            unchecked_search: self.measure_unchecked_search(&query, &truth),
+            scans_at_least_effort: query.scans_at_least_effort,
             missed_nodes: query.missed_nodes,
             fine_miss_rates: FineDistances::new(self.graph, None, vector).and_then(|distances| {
                 let are_variants =
@@ -125,34 +113,17 @@ impl Prober<'_> {
         })
     }
 
-    fn measure_unchecked_search(
-        &mut self,
-        query: &ProbeQuery,
-        truth: &[Neighbor],
-    ) -> Option<UncheckedSearch> {
-        if query.request.is_some() || query.source_node.is_some() {
-            return None;
-        }
-        let (table, levels) = (self.table, EffortLevels::from_level(self.get_first_level()));
-        let mut missed_nodes = Vec::new();
-        for count in MEASURED_NEIGHBOR_COUNTS {
-            let unchecked_query = SearchQuery {
-                checks_hits: false,
-                ..create_level_query(table, levels, query.vector, count)?
-            };
-            let found = self.graph.search(unchecked_query, table, self.scratch);
-            let is_missed = |&node: &SlotIndex| found.iter().all(|found| found.node != node);
-            missed_nodes
-                .extend(list_live_nodes(table, &truth[..count.min(truth.len())]).filter(is_missed));
-        }
-        missed_nodes.sort_unstable();
-        missed_nodes.dedup();
-        (missed_nodes.len() as f32 <= MAX_UNCHECKED_MISS_SHARE * truth.len() as f32).then_some(
-            UncheckedSearch {
-                missed_nodes,
-                avoids_scan: query.scans_at_least_effort,
-            },
-        )
+    /// Returns the `count` nearest nodes by a scan of all codes, nearest first.
+    pub fn scan_nearest(&mut self, vector: &[u8], count: usize) -> Vec<Neighbor> {
+        let query = SearchQuery {
+            vector,
+            result_count: count,
+            ..SearchQuery::default()
+        };
+        (self
+            .graph
+            .scan_all_nodes(query, self.table, self.scratch, self.pause))
+        .to_vec()
     }
 
     /// Returns the neighbors for the largest K, nearest first.

@@ -20,7 +20,7 @@ const RETIRED_RESULT_COUNT: usize = 3 * WINDOW_LENGTH;
 const REUSE_SAMPLE_COUNT: u64 = 128;
 
 pub(crate) struct QueryProbe {
-    query: Vec<u8>,
+    pub query: Vec<u8>,
     pub query_hash: u64,
     /// Of the latest sample with this query.
     sample_number: u64,
@@ -118,7 +118,7 @@ impl QueryWindow {
             (0..self.probes.len()).min_by_key(|&index| self.probes[index].sample_number)
             && let Some(mut probe) = self.probes.remove(index)
         {
-            (probe.result.missed_nodes, probe.result.unchecked_search) = (Vec::new(), None);
+            probe.result.missed_nodes = Vec::new();
             push_bounded(
                 &mut self.retired_results,
                 (probe.version, probe.result),
@@ -130,10 +130,7 @@ impl QueryWindow {
     /// Returns the bytes of the backlog, the probes, the retired results and the samples.
     fn count_part_bytes(&self) -> [usize; 4] {
         let count_heap_bytes = |probe: &QueryProbe| {
-            let node_count = probe.result.missed_nodes.capacity()
-                + (probe.result.unchecked_search.as_ref())
-                    .map_or(0, |search| search.missed_nodes.capacity());
-            probe.query.capacity() + node_count * size_of::<SlotIndex>()
+            probe.query.capacity() + probe.result.missed_nodes.capacity() * size_of::<SlotIndex>()
         };
         [
             self.backlog.get_memory_bytes(),
@@ -239,7 +236,7 @@ mod tests {
             measurement_count += 1;
             Some(ProbeResult {
                 needs_scan: false,
-                unchecked_search: None,
+                scans_at_least_effort: false,
                 fine_miss_rates: None,
                 measurements: [Measurement::without_misses(10, query.len() as f32); 2],
                 missed_nodes: Vec::new(),

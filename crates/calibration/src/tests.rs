@@ -1,10 +1,10 @@
 //! Which effort follows from which measurements.
 
 use crate::decision::TableEvidence;
-use crate::frequent_queries::select_exempt_queries;
 use crate::graph_summary::GraphSummary;
+use crate::listed_queries::select_queries;
 use crate::measurement::Measurement;
-use crate::probe::{ProbeResult, UncheckedSearch};
+use crate::probe::ProbeResult;
 use crate::query_window::QueryWindow;
 use crate::selection::*;
 use rand::rngs::SmallRng;
@@ -268,7 +268,7 @@ fn create_window(measurements: &[Measurement]) -> QueryWindow {
         window.measure_due_query(version, |_| {
             Some(ProbeResult {
                 needs_scan: false,
-                unchecked_search: None,
+                scans_at_least_effort: false,
                 measurements: [measurement; 2],
                 missed_nodes: vec![SlotIndex(0)],
                 fine_miss_rates: Default::default(),
@@ -413,7 +413,7 @@ fn select_topic_level(needed_level: u8) -> u8 {
 }
 
 #[test]
-fn exempt_only_the_frequent_queries_that_are_costly_and_mostly_found() {
+fn list_only_the_queries_that_are_costly_and_frequent_for_their_index() {
     let template = create_window(&create_measurements(1, 0, 0.0));
     let template = template.list_distinct_results().next().unwrap();
     let (mut window, random) = (QueryWindow::default(), &mut SmallRng::seed_from_u64(0));
@@ -421,23 +421,14 @@ fn exempt_only_the_frequent_queries_that_are_costly_and_mostly_found() {
         digest: 0,
         counts: Default::default(),
     };
-    // The sample count, and whether the check leads to a scan. Query 0 is in a hard topic.
-    let queries = [
-        (9, Some(false)),
-        (9, Some(true)),
-        (9, Some(false)),
-        (9, None),
-        (1, Some(true)),
-    ];
-    for (index, (sample_count, avoids_scan)) in queries.into_iter().enumerate() {
+    // The sample count, and whether the query scans. Query 0 is in a hard topic.
+    let queries = [(20, false), (10, true), (68, false), (2, true)];
+    for (index, (sample_count, scans_at_least_effort)) in queries.into_iter().enumerate() {
         for _ in 0..sample_count {
             window.add_sample(vec![index as u8], 1, random);
             window.measure_due_query(version, |_| {
                 Some(ProbeResult {
-                    unchecked_search: avoids_scan.map(|avoids_scan| UncheckedSearch {
-                        missed_nodes: vec![SlotIndex(index as u32)],
-                        avoids_scan,
-                    }),
+                    scans_at_least_effort,
                     vector_hash: index as u64,
                     sketch: SKETCHES[index],
                     ..template.clone()
@@ -445,25 +436,18 @@ fn exempt_only_the_frequent_queries_that_are_costly_and_mostly_found() {
             });
         }
     }
-    let mut efforts = [MIN_LEVEL; 2].map(|level| create_effort(level, 1024));
-    efforts[0].hard_topics.push(HardTopic {
+    let levels = EffortLevels::from_level(MIN_LEVEL);
+    let mut calibration = Calibration::from_levels(TableId(0), levels, 1.0, 0);
+    calibration.efforts[0][0].hard_topics.push(HardTopic {
         center: SKETCHES[0],
         squared_radius: 0.0,
         levels: EffortLevels::from_level(SCAN_LEVEL),
     });
-    let expected = [0, 1].map(|index| FrequentQuery {
-        vector_hash: FrequentQuery::compute_exempt_hash(index.into()),
-        missed_nodes: vec![SlotIndex(index)],
-    });
-    let select_queries =
-        |efforts: &_| select_exempt_queries(&window, &expected, efforts, TARGET_RECALL);
-    assert_eq!(
-        select_exempt_queries(&window, &[], &efforts, TARGET_RECALL),
-        expected
-    );
-    assert_eq!(select_queries(&efforts), expected);
-    efforts[0].hard_topics.clear();
-    assert_eq!(select_queries(&efforts), expected[1..]);
+    for (live_count, expected) in [(100_000, &[][..]), (300_000, &[0]), (18_000_000, &[0, 1])] {
+        let queries = select_queries(&window, &calibration, live_count, TARGET_RECALL);
+        let hashes = queries.iter().map(|(_, probe)| probe.result.vector_hash);
+        assert_eq!(Vec::from_iter(hashes), expected);
+    }
 }
 
 #[test]

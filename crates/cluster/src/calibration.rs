@@ -32,7 +32,15 @@ pub(crate) fn run_calibration(context: Arc<Context>) {
             calibrator.get_or_insert_with(|| (lifecycle.generation, Calibrator::default()));
         let step = calibrator.run_step(store);
         let mut pause = step.as_ref().map_or(IDLE_INTERVAL, |step| step.pause);
-        if let Some(calibration) = step.and_then(|step| step.calibration) {
+        let (calibration, list_change) =
+            step.map_or((None, None), |step| (step.calibration, step.list_change));
+        if let Some(change) = list_change.filter(|_| is_primary) {
+            context
+                .writes
+                .push_maintenance(Maintenance::ChangeList(change));
+            pause = pause.max(IDLE_INTERVAL);
+        }
+        if let Some(calibration) = calibration {
             if is_primary {
                 let maintenance = Maintenance::Calibration(calibration);
                 context.writes.push_maintenance(maintenance);

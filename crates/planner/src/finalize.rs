@@ -56,6 +56,7 @@ impl BatchPlan<'_> {
             transactions,
             &mut plans,
         );
+        plans.iter().for_each(|plan| self.update_lists(plan));
         let layouts = self.pack_payloads(pending, slot_cursors, &mut plans);
         let (entries, charges, expiry) = (
             &self.overlay.entries,

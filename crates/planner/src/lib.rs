@@ -16,6 +16,7 @@ mod expiry;
 mod finalize;
 mod graph_jobs;
 mod key_commands;
+mod listed_queries;
 mod lookahead;
 mod memory;
 mod payload_prefetch;
@@ -42,6 +43,7 @@ pub use versions::VersionRetention;
 use backfill_pace::BackfillPace;
 use bytes::Bytes;
 use charge::Charge;
+use listed_queries::ListedQueries;
 use memory::{MemoryEstimator, MemoryUse};
 use parking_lot::Mutex;
 use record_size::{MAX_RECORD_BYTES, check_record_bytes};
@@ -52,7 +54,7 @@ use sweep::Sweep;
 use table_plan::GraphInputs;
 use vecgraft_model::*;
 use vecgraft_state::Store;
-use vecgraft_state::effort::Calibration;
+use vecgraft_state::effort::{Calibration, ListChange};
 use vecgraft_state::keyspace::KeyHash;
 use vecgraft_state::overlay::Overlay;
 use vecgraft_state::payload::PayloadBuffers;
@@ -89,6 +91,7 @@ pub enum Maintenance {
     /// Makes this node's graph the shared one. Planning a transaction on a local graph implies it.
     BeginGraphEpoch,
     Calibration(Arc<Calibration>),
+    ChangeList(ListChange),
     /// Its record is the first in the formats of this version.
     RaiseClusterVersion(vecgraft_model::ClusterVersion),
 }
@@ -117,6 +120,7 @@ pub struct Planner {
     pub defers_graph_jobs: bool,
     next_table_index: usize,
     write_history: WriteHistory,
+    listed_queries: ListedQueries,
     trainer: training::Trainer,
     clearer: clearing::SlotClearer,
     slot_cursors: payload_tables::SlotCursors,
@@ -201,6 +205,7 @@ struct BatchPlan<'a> {
     /// The versions that the current transaction stores at its end, by entry index.
     pending_versions: Vec<(usize, KeyVersion)>,
     write_history: &'a WriteHistory,
+    listed_queries: &'a ListedQueries,
     /// The keys that the transactions so far have changed.
     written_keys: Vec<KeyHash>,
 }
@@ -281,6 +286,8 @@ impl Planner {
             self.check_pending_records(store, state)?;
         } else {
             (self.pending).retain_tables(|id| state.find_table(id).is_some());
+            self.listed_queries
+                .add_queries(state, maintenance.unwrap_or_default());
         }
         (self.trainer).update_jobs(&state.tables, || self.memory.measure_store(store, state));
         let parent = self.get_planned_cursor(state);
@@ -317,6 +324,7 @@ impl Planner {
             version_retention: self.version_retention,
             pending_versions: Vec::new(),
             write_history: &self.write_history,
+            listed_queries: &self.listed_queries,
             written_keys: Vec::new(),
         };
         (maintenance.into_iter().flatten()).for_each(|request| batch.execute_maintenance(request));
@@ -570,16 +578,8 @@ impl BatchPlan<'_> {
                     return;
                 }
             }
-            Maintenance::Calibration(calibration) => {
-                let table_index = self.overlay.catalog.tables.iter().position(|table| {
-                    table.id == calibration.table_id
-                        && table.is_indexed
-                        && table.calibration.as_ref() != Some(calibration)
-                });
-                if let Some(table_index) = table_index {
-                    self.edit_catalog().tables[table_index].calibration = Some(calibration.clone());
-                }
-            }
+            Maintenance::Calibration(calibration) => self.set_calibration(calibration),
+            Maintenance::ChangeList(change) => self.change_list(change),
         }
         self.take_position();
     }

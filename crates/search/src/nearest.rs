@@ -7,9 +7,7 @@ use crate::source::ClauseSource;
 use crate::{Hit, Interruption, Search, SearchContext};
 use vecgraft_graph::{Graph, Neighbor, SearchMethod, SearchQuery, SearchWork, add_boundary_count};
 use vecgraft_model::{Filter, KnnClause};
-use vecgraft_state::effort::{
-    EffortLevels, MEASURED_NEIGHBOR_COUNTS, SCAN_LEVEL, SearchKind, plan_traversal,
-};
+use vecgraft_state::effort::{SCAN_LEVEL, SearchKind, plan_traversal};
 
 /// Above this many slots per live node, listing the documents is cheaper than reading all labels.
 const MAX_SCANNED_SLOTS_PER_NODE: u32 = 32;
@@ -60,14 +58,7 @@ impl Search<'_> {
         });
         let pinned = self.find_pinned_graph(clause);
         let kind = SearchKind::new(self.request.filter != Filter::All, knn.neighbor_count);
-        let is_calibrated = knn.ef_runtime.is_none() && self.context.fixed_levels.is_none();
-        let exempt_nodes = (is_calibrated
-            && !kind.is_filtered
-            && knn.neighbor_count <= MEASURED_NEIGHBOR_COUNTS[1])
-            .then(|| clause.effort_model.find_exempt_nodes(&clause.vector))
-            .flatten();
         let levels = (self.context.fixed_levels)
-            .or(exempt_nodes.map(|_| EffortLevels::from_target_recall(table.options.target_recall)))
             .or_else(|| clause.effort_model.find_levels(table, &clause.vector, kind));
         let plan_query = |levels| NearestQuery {
             clause,
@@ -86,7 +77,6 @@ impl Search<'_> {
                     &*graph,
                     SearchQuery {
                         pinned,
-                        checks_hits: traversal.checks_hits && exempt_nodes.is_none(),
                         ..traversal
                     },
                 )
@@ -97,20 +87,23 @@ impl Search<'_> {
             std::mem::take(&mut self.context.neighbors),
         );
         let earlier_method = self.context.graph_scratch.work.method.take();
-        self.replace_neighbors(query, &mut neighbors)?;
+        let is_calibrated = knn.ef_runtime.is_none() && self.context.fixed_levels.is_none();
+        let is_listed = is_calibrated && self.rank_listed_nodes(query, &mut neighbors)?;
+        if !is_listed {
+            self.replace_neighbors(query, &mut neighbors)?;
+        }
         let method = &mut self.context.graph_scratch.work.method;
         let has_scanned = *method >= Some(SearchMethod::CodeScan);
         *method = earlier_method.max(*method);
-        if let Some(nodes) = exempt_nodes {
-            self.add_missed_nodes(query, nodes.iter(), &mut neighbors)?;
-        } else if let Some(levels) =
-            levels.filter(|_| is_calibrated && query.approximation.is_some())
+        if let Some(levels) =
+            levels.filter(|_| is_calibrated && !is_listed && query.approximation.is_some())
         {
             let far_levels = levels.raise_to(clause.effort_model.find_far_levels(kind, &neighbors));
             if far_levels != levels && (!has_scanned || far_levels.beam >= SCAN_LEVEL) {
                 self.replace_neighbors(plan_query(Some(far_levels)), &mut neighbors)?;
             }
             let nodes = clause.effort_model.iterate_missed_nodes(&clause.vector);
+            let nodes = self.select_matches(clause, nodes)?;
             self.add_missed_nodes(query, nodes, &mut neighbors)?;
         }
         self.check_fine_order(clause, &neighbors, knn.neighbor_count)?;

@@ -1,5 +1,6 @@
 //! The replicated result of measuring one table.
 
+use super::listed_queries::LIST_HASH_BITS;
 use super::{EffortLevels, QuerySketch};
 use serde::{Deserialize, Serialize};
 use vecgraft_model::{SlotIndex, TableId};
@@ -12,9 +13,6 @@ pub const MEASURED_NEIGHBOR_COUNTS: [usize; 2] = [10, 100];
 pub const MIN_MEASUREMENT_COUNT: usize = 100;
 /// From this K on, a search follows the measurements of the larger K.
 const MIN_LARGE_NEIGHBOR_COUNT: usize = 32;
-
-/// The bits that are set in the `vector_hash` of an exempt query. So earlier releases ignore it.
-const EXEMPT_HASH_BITS: u64 = u64::MAX << 40;
 
 /// Each kind has an effort of its own, so that it neither hides the misses of another nor pays for them.
 #[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
@@ -70,8 +68,7 @@ pub struct FarQueries {
     pub levels: EffortLevels,
 }
 
-/// Each search for this vector also measures `missed_nodes`. Those of an *exempt* query replace the higher
-/// efforts and the scans of its unfiltered searches.
+/// Each search for this vector also measures `missed_nodes`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FrequentQuery {
     pub vector_hash: u64,
@@ -80,7 +77,7 @@ pub struct FrequentQuery {
 }
 
 pub fn compute_vector_hash(vector: &[u8]) -> u64 {
-    xxh3_64(vector).min(EXEMPT_HASH_BITS - 1)
+    xxh3_64(vector).min(LIST_HASH_BITS - 1)
 }
 
 impl HardTopic {
@@ -137,26 +134,12 @@ impl Calibration {
     pub fn get_effort(&self, kind: SearchKind) -> &KindEffort {
         &self.efforts[usize::from(kind.is_filtered)][kind.count_index]
     }
-
-    /// Returns the ordinary frequent queries and the exempt ones.
-    pub fn split_frequent_queries(&self) -> (&[FrequentQuery], &[FrequentQuery]) {
-        let queries = &self.frequent_queries;
-        queries.split_at(queries.partition_point(|query| query.vector_hash < EXEMPT_HASH_BITS))
-    }
 }
 
 impl FrequentQuery {
-    pub fn compute_exempt_hash(vector_hash: u64) -> u64 {
-        vector_hash | EXEMPT_HASH_BITS
-    }
-
     /// `queries` must be sorted by `vector_hash`.
-    pub fn find_query(queries: &[Self], vector_hash: u64) -> Option<&Self> {
-        let index = queries.binary_search_by_key(&vector_hash, |query| query.vector_hash);
-        index.ok().map(|index| &queries[index])
-    }
-
     pub fn find_missed_nodes(queries: &[Self], vector_hash: u64) -> &[SlotIndex] {
-        Self::find_query(queries, vector_hash).map_or(&[], |query| &query.missed_nodes)
+        let index = queries.binary_search_by_key(&vector_hash, |query| query.vector_hash);
+        index.map_or(&[], |index| &queries[index].missed_nodes)
     }
 }

@@ -5,10 +5,12 @@
 
 mod calibration;
 mod levels;
+mod listed_queries;
 mod sketch;
 
 pub use calibration::*;
 pub use levels::*;
+pub use listed_queries::*;
 pub use sketch::QuerySketch;
 
 use crate::Store;
@@ -82,13 +84,12 @@ impl EffortModel {
             })
     }
 
-    /// Returns the neighbors that complete an unfiltered search for `vector` at the least effort and without a
-    /// check of its hits, if it is a frequent query that would otherwise be costly.
-    pub fn find_exempt_nodes(&self, vector: &[u8]) -> Option<&[SlotIndex]> {
-        let (_, queries) = self.iterate_calibrations().next()?.split_frequent_queries();
-        let hash = (!queries.is_empty()).then(|| compute_vector_hash(vector))?;
-        FrequentQuery::find_query(queries, FrequentQuery::compute_exempt_hash(hash))
-            .map(|query| &query.missed_nodes[..])
+    /// Returns the nodes of the complete list of `vector`, which do not depend on the graph.
+    pub fn find_listed_nodes(&self, vector: &[u8]) -> Option<&[SlotIndex]> {
+        let calibration =
+            (self.shared.as_ref()).filter(|own| own.iterate_lists().next().is_some())?;
+        let list = calibration.find_list(ListKey::from_vector_hash(compute_vector_hash(vector)))?;
+        list.is_complete.then_some(list.nodes)
     }
 
     /// Lists the neighbors that searches for `vector` have missed. A node can occur twice.

@@ -13,7 +13,7 @@ pub struct Fixture {
     pub calibrator: Calibrator,
     /// The log. Entry `n` has the log index `n + 1`.
     pub entries: Vec<(LogIndex, Bytes)>,
-    planner: Planner,
+    pub planner: Planner,
 }
 
 pub fn create_vector_options(algorithm: VectorAlgorithm, dimension: u32) -> VectorOptions {
@@ -123,6 +123,9 @@ impl Fixture {
     pub fn commit_due_calibrations(&mut self) -> usize {
         let mut result_count = 0;
         while let Some(step) = self.calibrator.run_step(&self.store) {
+            if let Some(change) = step.list_change {
+                self.commit_batch(Vec::new(), &[Maintenance::ChangeList(change)]);
+            }
             if let Some(calibration) = step.calibration {
                 self.commit_batch(Vec::new(), &[Maintenance::Calibration(calibration)]);
                 result_count += 1;

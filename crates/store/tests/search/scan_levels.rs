@@ -3,11 +3,12 @@
 use crate::fixture::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use std::ops::Range;
 use vecgraft_graph::{SearchMethod, SearchWork};
 use vecgraft_model::*;
 use vecgraft_search::{ExecuteReads, SearchContext};
 use vecgraft_state::effort::*;
-use vecgraft_store::Maintenance;
+use vecgraft_store::{Maintenance, Planner};
 use vecgraft_vectors::StorageConfig;
 
 const DIMENSION: usize = 256;
@@ -127,29 +128,114 @@ fn scan_codes_in_place_of_all_vectors() {
 }
 
 #[test]
-fn exempt_a_frequent_query_from_the_scans_of_its_topic() {
+fn keep_the_list_of_a_frequent_query_complete_under_writes() {
     let mut fixture = create_fixture();
-    let vectors = [1, 2].map(|number| generate_vector(u32::MAX - number));
-    let vector_hash = compute_vector_hash(&encode_vector(&vectors[0]));
-    commit_changed_calibration(&mut fixture, |calibration| {
-        (calibration.efforts[0][0].hard_topics).push(create_topic(SCAN_LEVEL));
-        calibration.frequent_queries.push(FrequentQuery {
-            vector_hash: FrequentQuery::compute_exempt_hash(vector_hash),
-            missed_nodes: Vec::from_iter((0..1000).map(SlotIndex)),
-        });
-    });
-    let works = vectors.map(|vector| {
-        run_search(
-            &fixture,
-            &create_knn_request(Filter::All, &vector, 10, None),
-        )
-        .1
-    });
-    assert_eq!(
-        works.map(|work| (work.method, work.vector_count >= 1000)),
-        [
-            (Some(SearchMethod::CodeTraversal), true),
-            (Some(SearchMethod::CodeScan), false)
-        ]
+    fixture.commit_batch(
+        Vec::new(),
+        &[Maintenance::RaiseClusterVersion(ClusterVersion::V5)],
     );
+    let commit_topic = |fixture: &mut Fixture| {
+        commit_changed_calibration(fixture, |calibration| {
+            (calibration.efforts[0][0].hard_topics).push(create_topic(SCAN_LEVEL));
+        });
+    };
+    let vector = generate_vector(u32::MAX);
+    let search_nearest = |fixture: &Fixture, count, ef_runtime| {
+        run_search(
+            fixture,
+            &create_knn_request(Filter::All, &vector, count, ef_runtime),
+        )
+    };
+    let uses_list = |fixture: &Fixture| {
+        let (keys, work) = search_nearest(fixture, 10, None);
+        assert_eq!(
+            keys,
+            search_nearest(fixture, 10, Some(KnnClause::EXACT_EFFORT)).0
+        );
+        work.code_count == 0 && work.vector_count <= MAX_LISTED_NODE_COUNT
+    };
+    // The calibration's own results would remove the topic.
+    let commit_list_changes = |fixture: &mut Fixture, max_count| {
+        (0..1000).for_each(|_| drop(search_nearest(fixture, 10, None)));
+        for _ in 0..max_count {
+            let mut steps = std::iter::from_fn(|| fixture.calibrator.run_step(&fixture.store));
+            let change = steps.find_map(|step| step.list_change).unwrap();
+            fixture.commit_batch(Vec::new(), &[Maintenance::ChangeList(change)]);
+        }
+    };
+    // The list must have exactly the nodes within its radius, whatever the links find.
+    let check_list = |fixture: &Fixture| {
+        let state = fixture.store.state.read();
+        let (table, model) = (
+            state.tables[0].clone(),
+            state.get_effort_model(&state.tables[0]),
+        );
+        drop(state);
+        let nodes = model.find_listed_nodes(&encode_vector(&vector)).unwrap();
+        let nodes = Vec::from_iter(
+            nodes
+                .iter()
+                .copied()
+                .filter(|&node| table.get_label(node).is_some()),
+        );
+        let request = create_knn_request(
+            Filter::All,
+            &vector,
+            nodes.len(),
+            Some(KnnClause::EXACT_EFFORT),
+        );
+        let context = &mut SearchContext::default();
+        (fixture
+            .store
+            .search(&request, context, &mut SearchResponse::default()))
+        .unwrap();
+        assert!(
+            context
+                .get_neighbors()
+                .iter()
+                .all(|hit| nodes.contains(&hit.node))
+        );
+    };
+    let insert_vectors = |fixture: &mut Fixture, numbers: Range<u32>, scale: f32| {
+        fixture.commit_writes(numbers.map(|number| {
+            let offsets = generate_vector(number).into_iter();
+            let values = Vec::from_iter(
+                offsets
+                    .zip(&vector)
+                    .map(|(offset, value)| value + scale * offset),
+            );
+            create_write(&format!("d:{number}"), [("v", encode_vector(&values))])
+        }));
+    };
+    commit_topic(&mut fixture);
+    commit_list_changes(&mut fixture, 1);
+    insert_vectors(&mut fixture, 50_000..50_005, 0.5);
+    assert!(!uses_list(&fixture));
+    commit_list_changes(&mut fixture, 1);
+    commit_topic(&mut fixture);
+    insert_vectors(&mut fixture, 50_005..50_010, 0.5);
+    check_list(&fixture);
+    assert!(uses_list(&fixture));
+
+    // Far vectors take the slots of some listed nodes.
+    let (keys, _) = search_nearest(&fixture, 400, Some(KnnClause::EXACT_EFFORT));
+    let other_keys = (0..2000).map(|number| format!("d:{number}"));
+    fixture.commit_writes(
+        (keys[..50].iter().cloned().chain(other_keys)).map(|key| create_delete(&key)),
+    );
+    fixture.finish_background_work();
+    insert_vectors(&mut fixture, 60_000..62_100, 3.0);
+    check_list(&fixture);
+    assert!(uses_list(&fixture));
+    fixture.commit_writes(keys.iter().map(|key| create_delete(key)));
+    assert!(!uses_list(&fixture));
+    insert_vectors(&mut fixture, 70_000..72_000, 3.0);
+    commit_list_changes(&mut fixture, 3);
+    check_list(&fixture);
+    assert!(uses_list(&fixture));
+
+    // A new primary does not know the query.
+    fixture.planner = Planner::new();
+    insert_vectors(&mut fixture, 80_000..80_001, 0.5);
+    assert!(!uses_list(&fixture));
 }
