@@ -21,6 +21,8 @@ The test still killed the replica in one of seven runs, after its verification. 
 **Voters without a primary** were still killed in such a redo. Any node now stops it before 1/8 of the spare memory is left, names the sizes and keeps its files
 (`test_keep_the_only_copy_on_a_tmpfs_whose_log_leaves_no_memory_for_it`). The margin is a third of a replica's, because the node may have the only copy.
 That test failed once in 20 runs. A background thread first measured the files, probably after the redo had begun, so the start now measures them.
+That stop first relied on the estimate for a whole batch, which does not subtract what overwrites free. An independent tester (a model) showed voters that never served with half of their memory free.
+The estimate now only shortens the batch, and the node stops on the measured memory (`test_redo_overwrites_on_a_tmpfs_whose_sum_exceeds_the_free_memory`). One large record can still get it killed.
 
 **The restart test.** Its first form restarted a replica with 528 MiB of documents and as much log in 1 GiB, and expected it to serve, which no node can.
 `test_restart_a_replica_that_has_followed_the_stream_on_a_tmpfs` restores that sequence: with half of the documents the replica must serve, and with all it must survive and serve after a delete.

@@ -25,6 +25,11 @@ def cgroup() -> Iterator[Path]:
         yield paths[0]
 
 
+def fill_tmpfs(node: Node, path: Path, byte_count: int) -> None:
+    """The file counts toward the cgroup of `node`."""
+    subprocess.run([*node.command_prefix, "fallocate", "-l", str(byte_count), path], check=True)
+
+
 def get_detail(node: Node) -> str:
     return node.get_info("all").get("detail", "")
 
@@ -150,12 +155,25 @@ def test_keep_the_only_copy_on_a_tmpfs_whose_log_leaves_no_memory_for_it(
             node.execute("HSET", number, "f", random.Random(number).randbytes(1 << 18).hex(",", 4))
         node.kill()
         filler_path = Path(directory, "filler")
-        fill_command = [*node.command_prefix, "fallocate", "-l", str(850 * MIB), filler_path]
-        subprocess.run(fill_command, check=True)
+        fill_tmpfs(node, filler_path, 850 * MIB)
         node.start()
         wait_until(lambda: "files on a tmpfs" in get_detail(node), "the sizes")
         filler_path.unlink()
         assert node.restart().wait_until_serving().execute("DBSIZE") == 40
+
+
+def test_redo_overwrites_on_a_tmpfs_whose_sum_exceeds_the_free_memory(
+    cgroup: Path, cluster: Cluster
+) -> None:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as stack:
+        node = join_cgroup(cluster.create_node(data_dir=directory, max_memory="1gb"), cgroup)
+        stack.callback(node.kill)
+        cluster.wait_for_primary([node.start()]).execute("FT.CREATE", "i", "SCHEMA", "f", "TAG")
+        for number in range(40):
+            node.execute("HSET", "key", "f", random.Random(number).randbytes(1 << 18).hex(",", 4))
+        node.kill()
+        fill_tmpfs(node, Path(directory, "filler"), 820 * MIB)
+        assert node.start().wait_until_serving().execute("DBSIZE") == 1
 
 
 def test_restart_a_replica_whose_log_has_filled_a_tmpfs(cgroup: Path, cluster: Cluster) -> None:

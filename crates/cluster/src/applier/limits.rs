@@ -111,16 +111,27 @@ fn find_excess_growth(store: &Store, entries: &[LogEntry], margin_bytes: u64) ->
     store.find_excess_growth(entries.iter().map(|entry| &entry.record[..]), free_bytes)
 }
 
-/// Fails if the node has files on a tmpfs, and `entries` would leave less than `margin_bytes` of memory.
-fn check_tmpfs_margin(store: &Store, entries: &[LogEntry], margin_bytes: u64) -> Outcome<()> {
-    let file_bytes = get_tmpfs_bytes();
-    if file_bytes == 0 || find_excess_growth(store, entries, margin_bytes).is_none() {
+/// Shortens a redo's `entries` to those that fit beside the files on a tmpfs. The estimate is high and the
+/// node may have the only copy, so it fails only once the memory is in fact used up.
+pub(super) fn fit_redo_to_tmpfs(store: &Store, entries: &mut Vec<LogEntry>) -> Outcome<()> {
+    if get_tmpfs_bytes() == 0 {
         return Ok(());
     }
-    let used_bytes = store.get_memory_bytes();
+    let margin_bytes = get_spare_memory_bytes() / 8;
+    while entries.len() > 1 && find_excess_growth(store, entries, margin_bytes).is_some() {
+        entries.truncate(entries.len() / 2);
+    }
+    match measure_free_memory() < margin_bytes {
+        true => Err(report_tmpfs_excess(store)),
+        false => Ok(()),
+    }
+}
+
+fn report_tmpfs_excess(store: &Store) -> Event {
+    let (used_bytes, file_bytes) = (store.get_memory_bytes(), get_tmpfs_bytes());
     let sizes =
         format!("the data use {used_bytes} bytes of memory, and files on a tmpfs {file_bytes}");
-    Err(report_memory_excess(store, &sizes))
+    report_memory_excess(store, &sizes)
 }
 
 fn report_memory_excess(store: &Store, sizes: &str) -> Event {
@@ -161,10 +172,8 @@ impl Applier {
     }
 
     /// Fails if redoing `entries` would get the process killed, whatever the node's role. The store
-    /// then has more than any node admits under the present limit, or files on a tmpfs leave no memory.
+    /// then has more than any node admits under the present limit.
     pub(super) fn check_redo_memory(&self, store: &Store, entries: &[LogEntry]) -> Outcome<()> {
-        // The node may have the only copy, so it stops later than in `check_tmpfs_growth`.
-        check_tmpfs_margin(store, entries, get_spare_memory_bytes() / 8)?;
         let used_bytes = store.get_used_bytes();
         let is_excessive = used_bytes
             > self
@@ -187,9 +196,11 @@ impl Applier {
             self.context.get_role() == Role::ReadReplica
                 || (self.state != State::Serving && self.context.topology.get_primary().is_some())
         };
-        match get_tmpfs_bytes() > 0 && can_sync() {
-            // Files leave half of the spare memory, which the entries that fitted last may use in part.
-            true => check_tmpfs_margin(store, entries, get_spare_memory_bytes() / 8 * 3),
+        // Files leave half of the spare memory, which the entries that fitted last may use in part.
+        let is_excessive =
+            || find_excess_growth(store, entries, get_spare_memory_bytes() / 8 * 3).is_some();
+        match get_tmpfs_bytes() > 0 && can_sync() && is_excessive() {
+            true => Err(report_tmpfs_excess(store)),
             false => Ok(()),
         }
     }

@@ -1,5 +1,6 @@
 //! Makes a store that came from a snapshot or a checkpoint exact, and verifies it.
 
+use super::limits::fit_redo_to_tmpfs;
 use super::{APPLY_BATCH_BYTES, Applier, Outcome, report_data_damage};
 use crate::local_state::Event;
 use bytes::Bytes;
@@ -33,6 +34,7 @@ impl Applier {
         self.wait_for_entries(store, pending::<()>());
         let mut entries = self.read_entries(store, batch_bytes)?;
         while !entries.is_empty() {
+            fit_redo_to_tmpfs(store, &mut entries)?;
             self.check_redo_memory(store, &entries)?;
             let next_entries = self.read_ahead(&entries, batch_bytes, || {
                 (store.redo(&list_records(&entries))).map_err(report_data_damage)?;
