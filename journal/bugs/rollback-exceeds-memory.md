@@ -7,7 +7,7 @@ Found by an independent tester (a model) of memory.
 **Cause.** [Filter indexes](../filter-memory.md) now take less memory, and the limit counted only that.
 
 **Fix.** While the cluster version is 4, the primary estimates what its filter indexes would take in 0.4.0 (`filter/src/version_4_size.rs`), and counts the difference toward `--max-memory`, less 1/16 of that.
-The `OOM` reply names those bytes and `UPGRADE FINALIZE`. The estimate uses the counts that each field has anyway, and 32 terms of each table. It is renewed when the records since the last one could have reached the limit.
+The `OOM` reply names those bytes and `UPGRADE FINALIZE`. The estimate uses the counts that each field has anyway, and 32 terms of each table. It is renewed when the records since the last one could have taken 1/16 of the free memory.
 
 | Data, at 4 shards | `used_memory` now, MiB | Estimate | 0.4.0 |
 |---|---|---|---|
@@ -19,7 +19,10 @@ The `OOM` reply names those bytes and `UPGRADE FINALIZE`. The estimate uses the 
 | 50 indexes of 100 mostly empty fields | 44 | 301 | 288 |
 | 10 indexes at 256 shards | 89 | 178 | 176 |
 
-Data of 0.3.0 can be beyond that limit from the start, and no rollback to 0.4.0 is possible for them. So a primary that begins with an estimate above 5/4 of the limit counts only its own sizes.
+The first version charged writes only in this release's sizes. An independent tester (a model) passed the limit threefold between two estimates, with 1,000 indexes: in 0.4.0 an index's first document in a stripe
+takes 930 bytes for each field. New rows and `FT.ALTER` are now charged that too.
+
+Data of 0.3.0 can be beyond that limit from the start, and no rollback to 0.4.0 is possible for them. So a primary that begins with an estimate above 5/4 of the limit logs that, and counts only its own sizes.
 
 **Rejected.** One factor for all filter indexes: the true ratio is between 1 and 6.5. Counting the old sizes in each update would slow every write of every cluster.
 Finalizing an upgrade from 0.3.0 by itself would break the rule that only `UPGRADE FINALIZE` raises the version.

@@ -71,3 +71,4 @@ pub use segment_rows::{SEGMENT_ROW_COUNT, get_segment_index, get_segment_rows};
 pub use sketch::{EntryLayout, SketchFilter, SketchWriter, Sketches};
 pub use sort_bounds::{BLOCK_ROW_COUNT, BoundOrder, KeyEncoder, SortPrefix, get_block_rows};
 pub use update::{DefaultHoldPolicy, HoldPolicy, RowUpdate, update_filters};
+pub use version_4_size::bound_version_4_field_bytes;

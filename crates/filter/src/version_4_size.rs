@@ -38,6 +38,11 @@ struct Stripes {
     end_offset: f64,
 }
 
+/// Returns what a segment of one stripe takes for `field_count` empty fields, at most.
+pub fn bound_version_4_field_bytes(field_count: usize) -> usize {
+    field_count * (FIELD_BYTES + TERM_INDEX_BYTES) as usize
+}
+
 impl FilterIndex {
     /// The rows of this index alternate between `stripe_count` stripes. The time is proportional to the
     /// fields of all segments.

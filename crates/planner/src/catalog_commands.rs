@@ -117,6 +117,10 @@ impl BatchPlan<'_> {
         check_definition(catalog, &definition, fields)?;
         let state = self.overlay.state;
         let old_bytes = state.estimate_added_field_bytes(&catalog.indexes[index_number]);
+        if self.memory.counts_rollback {
+            self.charge.growth_bytes +=
+                state.bound_version_4_added_bytes(&catalog.indexes[index_number], fields.len());
+        }
         self.charge_catalog(&definition);
         let catalog = self.edit_catalog();
         catalog.schema_version = schema_version;

@@ -202,6 +202,10 @@ impl BatchPlan<'_> {
                 ));
             }
             for row in rows {
+                if row.1 && self.memory.counts_rollback {
+                    charge.growth_bytes +=
+                        state.estimate_version_4_growth(row.0, shared.as_deref_mut());
+                }
                 let shared = shared.as_deref_mut();
                 charge = charge + estimate_row(entry.stored, document, index, row, shared);
             }

@@ -74,6 +74,8 @@ pub(crate) struct MemoryUse {
     pending_bytes: u64,
     /// The part of `used_bytes` that only the former release would take.
     rollback_bytes: u64,
+    /// Whether writes are also charged for that release.
+    pub counts_rollback: bool,
     pub limit_bytes: u64,
     /// What the process may still take.
     pub free_bytes: u64,
@@ -324,6 +326,7 @@ impl MemoryEstimator {
                 + (pending_bytes + rollback_bytes),
             pending_bytes,
             rollback_bytes,
+            counts_rollback: self.rollback_limit.is_active(state),
             can_write_vectors: !self.is_growth_paused
                 || (state.tables.iter()).all(|table| table.vectors.get_write_failure().is_none()),
             limit_bytes: match self.is_growth_paused {

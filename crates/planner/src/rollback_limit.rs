@@ -29,7 +29,7 @@ impl RollbackLimit {
         self.added_bytes * u64::from(self.is_active(state))
     }
 
-    fn is_active(&self, state: &State) -> bool {
+    pub fn is_active(&self, state: &State) -> bool {
         state.catalog.cluster_version < ClusterVersion::V5 && !self.is_exempt
     }
 
@@ -41,7 +41,9 @@ impl RollbackLimit {
     pub fn update_estimate(&mut self, state: &State, used_bytes: u64, limit_bytes: u64) {
         let is_outdated = self.estimated_used_bytes.is_none_or(|old_bytes| {
             let free_bytes = limit_bytes.saturating_sub(old_bytes + self.added_bytes);
-            self.unestimated_bytes > free_bytes.max(limit_bytes / RENEWAL_DIVISOR)
+            // A batch may fill what the estimate leaves free, so its age adds to the error.
+            self.unestimated_bytes
+                > (free_bytes / TOLERANCE_DIVISOR).max(limit_bytes / RENEWAL_DIVISOR)
                 || (self.added_bytes > 0 && used_bytes < old_bytes - old_bytes / RENEWAL_DIVISOR)
         });
         if !self.is_active(state) || !is_outdated {
@@ -51,6 +53,13 @@ impl RollbackLimit {
         self.is_exempt = self.estimated_used_bytes.is_none()
             && (used_bytes + excess_bytes).saturating_sub(limit_bytes)
                 > limit_bytes / EXEMPTION_DIVISOR;
+        if self.is_exempt {
+            let required_bytes = used_bytes + excess_bytes;
+            tracing::warn!(
+                required_bytes,
+                "the data exceed --max-memory in release 0.4.0, so a rollback to it needs more"
+            );
+        }
         self.added_bytes = excess_bytes.saturating_sub(limit_bytes / TOLERANCE_DIVISOR);
         (self.estimated_used_bytes, self.unestimated_bytes) = (Some(used_bytes), 0);
     }

@@ -6,11 +6,16 @@ use crate::store::State;
 use crate::table::MIN_TABLE_BYTES;
 use hashbrown::HashMap;
 use std::hash::BuildHasher;
+use vecgraft_filter::bound_version_4_field_bytes;
 use vecgraft_filter::growth::*;
 use vecgraft_model::TableId;
 
 /// Stands for the segments among the field indexes of `SharedGrowth`.
 const SEGMENT_PART_INDEX: usize = usize::MAX;
+/// Likewise for the stripes, each of which has its own filter index in release 0.4.0.
+const STRIPE_PART_INDEX: usize = usize::MAX - 1;
+/// With this many members for each stripe, a filter index has one in all of them.
+const FULL_STRIPE_ROW_COUNT: u64 = 16;
 
 /// What several rows of one filter index share, and so pay for once.
 pub struct SharedGrowth {
@@ -77,6 +82,39 @@ impl State {
             missing_parts: MissingParts::new(self.keyspace.find_filter(filter_id), next_row.row),
             is_first_node: false,
         }
+    }
+
+    /// Returns what a new row of `target` adds in release 0.4.0 if it is the first of its stripe, times
+    /// the chance of that.
+    pub fn estimate_version_4_growth(
+        &self,
+        target: RowTarget,
+        mut shared: Option<&mut SharedGrowth>,
+    ) -> usize {
+        let stripe_count = match target.filter_id {
+            FilterId::Node(_) => 1,
+            FilterId::Slot(group_index, _) => {
+                self.keyspace.layout.list_group_stripes(group_index).len()
+            }
+        };
+        let filter = self.keyspace.find_filter(target.filter_id);
+        let row_count = filter.map_or(0, |own| own.get_document_count());
+        if row_count >= FULL_STRIPE_ROW_COUNT * stripe_count as u64
+            || !target.is_unpaid(&mut shared, STRIPE_PART_INDEX, stripe_count)
+        {
+            return 0;
+        }
+        let byte_count = bound_version_4_field_bytes(target.index.definition.fields.len());
+        (byte_count as f64 * (1.0 - 1.0 / stripe_count as f64).powi(row_count as i32)) as usize
+    }
+
+    /// Returns what `field_count` further fields of `index` add in release 0.4.0, at most.
+    pub fn bound_version_4_added_bytes(&self, index: &IndexEntry, field_count: usize) -> usize {
+        let stripe_count = self.keyspace.layout.list_group_stripes(0).len();
+        let segment_counts = self.keyspace.list_filters(index).map(|filter| {
+            (filter.get_segment_count()).max(stripe_count.min(filter.get_document_count() as usize))
+        });
+        segment_counts.sum::<usize>() * bound_version_4_field_bytes(field_count)
     }
 
     /// Returns the memory of the empty fields that the filter indexes lack of the definition in `index`.

@@ -227,6 +227,8 @@ fn allocate_no_more_than_the_charge_in_apply_and_in_a_restart() {
         let random = &mut StdRng::seed_from_u64(seed as u64);
         let workload = &Workload::generate_workload(random);
         let primary = &mut Primary::new(SHARD_COUNTS[seed % SHARD_COUNTS.len()]);
+        // Before that, the charge for a rollback could hide a missing one.
+        primary.run_batch(&[], &[Maintenance::RaiseClusterVersion(ClusterVersion::V5)]);
         let mut heap_bytes = write_documents(primary, workload, random);
         heap_bytes += write_and_check(primary, &workload.add_fields(), workload);
         let updates =

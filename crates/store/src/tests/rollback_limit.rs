@@ -56,8 +56,12 @@ const FLAGS: DataShape = DataShape {
 
 impl DataShape {
     fn create_primary(&self) -> Primary {
+        self.create_primary_with_shards(4)
+    }
+
+    fn create_primary_with_shards(&self, shard_count: u32) -> Primary {
         let names = Vec::from_iter((0..self.field_count).map(|number| format!("f{number}")));
-        let mut primary = Primary::new(4);
+        let mut primary = Primary::new(shard_count);
         primary.write_all((0..self.index_count).map(|number| {
             let fields = names.iter().map(|name| (&name[..], FieldKind::Text));
             let (name, prefix) = (format!("i{number}"), format!("t{number}:"));
@@ -92,14 +96,17 @@ impl DataShape {
     }
 }
 
+fn estimate_former_bytes(primary: &Primary) -> u64 {
+    let state = primary.store.state.read();
+    state.get_memory_bytes() + state.keyspace.estimate_version_4_excess(&state.catalog) as u64
+}
+
 #[test]
 fn estimate_the_memory_of_the_former_release() {
     for shape in [SPARSE_WORDS, MOSTLY_EMPTY_FIELDS, SENTENCES, FLAGS] {
         let mut primary = shape.create_primary();
         primary.write_all((0..shape.document_count).map(|own| shape.generate_document(own)));
-        let state = primary.store.state.read();
-        let excess_bytes = state.keyspace.estimate_version_4_excess(&state.catalog);
-        let estimated_mib = (state.get_memory_bytes() as f64 + excess_bytes as f64) / MIB;
+        let estimated_mib = estimate_former_bytes(&primary) as f64 / MIB;
         assert!(
             (estimated_mib / shape.version_4_mib - 1.0).abs() < 0.1,
             "estimated_mib is {estimated_mib}: expected about {}",
@@ -141,4 +148,35 @@ fn admit_writes_to_data_that_the_former_release_could_never_hold() {
         primary.write_one(shape.generate_document(0)),
         Reply::Integer(10)
     );
+}
+
+#[test]
+fn charge_the_empty_fields_of_each_stripe_at_their_former_size() {
+    const LIMIT_BYTES: u64 = 64 << 20;
+    let shape = DataShape {
+        index_count: 40,
+        field_count: 100,
+        ..MOSTLY_EMPTY_FIELDS
+    };
+    let mut primary = shape.create_primary_with_shards(256);
+    primary.store.options.memory_limit_bytes = LIMIT_BYTES;
+    primary.planner = Planner::new();
+    shape.write_until_refused(&mut primary);
+    let estimated_bytes = estimate_former_bytes(&primary);
+    assert!(
+        (LIMIT_BYTES..LIMIT_BYTES * 5 / 4).contains(&estimated_bytes),
+        "{estimated_bytes}"
+    );
+
+    // 250 further fields take 200 MiB in 1,024 stripes.
+    let mut primary = SENTENCES.create_primary_with_shards(1024);
+    primary.write_all((0..2000).map(|number| SENTENCES.generate_document(number)));
+    primary.store.options.memory_limit_bytes = LIMIT_BYTES;
+    let names = Vec::from_iter((0..250).map(|number| format!("g{number}")));
+    let fields = names.iter().map(|name| (&name[..], FieldKind::Text));
+    let reply = primary.write_one(WriteCommand::AddFields {
+        index_name: to_bytes("i0"),
+        fields: create_definition("i0", "", fields.collect()).fields,
+    });
+    assert_error_contains(reply, "OOM");
 }
