@@ -164,6 +164,15 @@ fn refuse_none_of_500_clients_that_start_gradually() {
 }
 
 #[test]
+#[should_panic = "refused searches"]
+// Expected to fail: until the last has started, they send what an open loop sends through idle connections.
+fn refuse_none_of_5000_clients_that_start_gradually() {
+    let simulation = Simulation::default()
+        .run_clients(|now, unanswered_count| 5 * now.min(1000) as usize - unanswered_count);
+    assert!(simulation.refusal_times.is_empty(), "refused searches");
+}
+
+#[test]
 fn stop_refusing_closed_loop_clients_once_their_number_is_constant() {
     let simulation = Simulation::default()
         .run_clients(|now, unanswered_count| 5 * now.min(1000) as usize - unanswered_count);
