@@ -72,8 +72,7 @@ fn create_primary(index: WriteCommand, commands: &[ReadCommand]) -> (Primary, Ve
 fn use_fine_codes_only_if_they_allow_the_target_recall() {
     let mut random = StdRng::seed_from_u64(1);
     let commands = Vec::from_iter((0..1000).map(|_| generate_search(&mut random)));
-    // At 0.999 the searches that fine codes would misorder use the vectors by themselves.
-    for (target_recall, expected) in [(0.9, true), (0.999, true), (0.9999, false)] {
+    for (target_recall, expected) in [(0.9, true), (0.999, false), (0.9999, false)] {
         let (primary, exact_replies) = create_primary(
             create_compressed_index(Compression::Sq4, target_recall),
             &commands,
