@@ -146,6 +146,27 @@ def test_keep_an_unreadable_log_from_a_lone_primary_that_may_have_an_old_disk(
     assert not list(replica.data_directory.glob("*.damaged*"))
 
 
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_repeat_the_read_of_a_log_beside_voters_that_have_restarted(
+    cluster: Cluster, is_permanent: bool
+) -> None:
+    voters = cluster.start_voters((4, 2))
+    keys = StoredKeys(voters[0], key_count=200)
+    replica = cluster.start_replica(*voters)
+    save_checkpoints([replica], keys)
+    kill_nodes(cluster.nodes)
+    write_batch(cluster, [voter.start() for voter in voters], keys)
+    failure_path = preload_failing_reads(cluster, [replica])
+    failure_path.hardlink_to(find_file(replica, "log/*.segment"))
+
+    wait_for_log_line(replica.spawn(), "the read will be repeated")
+    if not is_permanent:
+        failure_path.unlink()
+
+    keys.check_node(replica)
+    assert (replica.data_directory / "log.damaged").exists() == is_permanent
+
+
 def test_keep_an_unreadable_log_from_the_voters_of_another_cluster(
     cluster: Cluster, primary: Node
 ) -> None:

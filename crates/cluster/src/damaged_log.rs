@@ -57,7 +57,7 @@ impl FileReader<'_> {
             // The node then takes its role from the log.
             let is_log_readable =
                 || Log::open(self.get_log_directory(), self.log_options.clone()).is_ok();
-            if self.has_complete_primary()? || (is_permanent && is_log_readable()) {
+            if self.has_complete_primary(is_permanent)? || (is_permanent && is_log_readable()) {
                 return Ok(move_aside(&path, &source)?);
             }
             let error = StartError::UnreadableState { path, source };
@@ -84,7 +84,7 @@ impl FileReader<'_> {
                 move_aside(&path, &error)?;
                 return Ok(open_log()?);
             }
-            if self.has_complete_primary()?
+            if self.has_complete_primary(is_permanent)?
                 || (is_permanent && may_fetch() && self.has_log_copy()?)
             {
                 break error;
@@ -99,11 +99,16 @@ impl FileReader<'_> {
         self.directory.join(LOG_DIRECTORY)
     }
 
-    fn has_complete_primary(&self) -> io::Result<bool> {
+    fn has_complete_primary(&self, is_permanent: bool) -> io::Result<bool> {
         let history = self.checkpoints.and_then(Checkpoints::get_history);
         let history = (history.as_ref()).map(|(lineage, cursor)| (lineage, cursor.position));
         let cluster_id = read_cluster_id(self.consensus_config);
-        check_replacement(find_complete_primary(self.config, history, cluster_id))
+        check_replacement(find_complete_primary(
+            self.config,
+            history,
+            cluster_id,
+            is_permanent,
+        ))
     }
 
     fn has_log_copy(&self) -> io::Result<bool> {

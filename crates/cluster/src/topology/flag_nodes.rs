@@ -55,11 +55,12 @@ pub(super) async fn list_mixed_clusters(config: &NodeConfig) -> Option<Vec<NodeA
 
 /// Returns a primary that has all writes that this node can have committed. `history` is that of its
 /// checkpoint, and `cluster_id` that in its state. The node must not be running consensus, so that no
-/// quorum includes it.
+/// quorum includes it. With `trusts_voters`, several voters are taken not to have old disks.
 pub(crate) async fn find_complete_primary(
     config: &NodeConfig,
     history: Option<(&Lineage, Position)>,
     cluster_id: Option<u64>,
+    trusts_voters: bool,
 ) -> Option<NodeAddress> {
     let is_complete = |reply: &PrimaryReply| {
         let lineage = reply.lineage.as_ref()?;
@@ -67,12 +68,12 @@ pub(crate) async fn find_complete_primary(
             return None;
         }
         let (own_lineage, position) = history.unwrap_or((lineage, Position(0)));
-        // A lone primary that has restarted since the checkpoint may have an old disk.
+        // A leadership that has begun since the checkpoint may have done so on old disks.
         let has_kept_running =
             history.is_some() && own_lineage.get_latest_nonce() == lineage.get_latest_nonce();
         let is_prefix = own_lineage.compare_history(position, lineage) == HistoryRelation::Prefix;
         reply.confirmed_index?;
-        Some(is_prefix && (has_kept_running || reply.voters.len() > 1))
+        Some(is_prefix && (has_kept_running || (trusts_voters && reply.voters.len() > 1)))
     };
     let mut addresses = list_flag_addresses(config);
     // The second round asks the primaries that the first has named.
