@@ -323,3 +323,34 @@ released or checked; the commit after it restores 5ac28ac.
 - [Searches took the cores that writes needed](searches-take-cores-of-writes.md)
 - [A range around the mean of the data missed matches](short-codes-miss-ranges-near-the-mean.md)
 - [Two syncs that did not end in time](unexplained-syncs.md)
+- [Each change of the catalog logged all of it](catalog-in-every-record.md)
+- [The history checker could not end at full size](checker-waits-for-constant-position.md)
+- [A late claim fenced a voter that only lagged](claim-fences-lagging-voter.md)
+- [The sync's congestion control had lost its tests](congestion-tests-removed.md)
+- [An exact search ranked by fine codes](exact-search-uses-fine-codes.md)
+- [Frequent queries missed rewritten neighbors, or scanned for ever](exempt-queries-miss-new-vectors.md)
+- [An export with a value that its index refuses did not import](export-with-refused-value.md)
+- [Two nodes that were forced in turn, each while the other hung, forked](force-beside-hung-forced-node.md)
+- [Two forces forked although both reached a third node](forces-through-common-node.md)
+- [A forwarded search got its `TIMEOUT` twice](forwarded-search-restarts-timeout.md)
+- [Scattered deletes of vectors did not end a shortage of the process](free-slots-under-process-shortage.md)
+- [A replica whose disk hung held routed reads without end](hung-disk-holds-routed-reads.md)
+- [An import's resent row overwrote another client's write](import-resends-applied-rows.md)
+- [A node that restarted during its force blocked every other force](incomplete-force-blocks-others.md)
+- [A large reply delayed other routed reads beyond their `TIMEOUT`](large-reply-blocks-routed-reads.md)
+- [A load that did not fit was killed while it built its filter indexes](load-killed-inside-a-segment.md)
+- [A router whose machine was gone blocked `UPGRADE FINALIZE` for 15 minutes](lost-host-keeps-connection.md)
+- [Replies took seconds in an overload](overload-replies-take-seconds.md)
+- [Parked reads panicked when their node stopped](parked-reads-panic-at-shutdown.md)
+- [A deposed primary planned beside its successor's records](plan-ahead-races-successor.md)
+- [`prune` exited with 0 after it had found a damaged backup](prune-succeeds-despite-damage.md)
+- [A search aborted its node when the quantizer was replaced](quantizer-switch-aborts-search.md)
+- [A range missed the matches of a query that is much longer than the vectors](range-of-long-query-misses-matches.md)
+- [A syncing replica kept 64 MiB for its peers without regard to its memory](relay-cache-ignores-memory.md)
+- [The restart of a read replica stopped all voters of a restored cluster](restored-node-fences-voters.md)
+- [Seed 17689 failed, and two checks of the simulation had become weaker](simulation-exemptions.md)
+- [A router that lacked CPU time answered almost nothing in time](starved-router-collapses.md)
+- [An unreadable sector ended a node at each start, and nodes did not return to their files](unreadable-file-without-primary.md)
+- [Clients that sent one long pipeline each were refused](uploads-count-as-overload.md)
+- [A users file whose lines end in a carriage return lost its users](users-file-with-carriage-returns.md)
+- [Bug 89: a round trip of over 1.2 s left no primary](very-distant-nodes.md)
