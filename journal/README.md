@@ -25,6 +25,7 @@ product as it is.
 - [Readiness without a primary](readiness-without-a-primary.md)
 - [Rolling upgrades: a version range, a cluster version and numbered fields](rolling-upgrades.md)
 - [A new cluster starts at the latest cluster version](cluster-version-5.md)
+- [What no rule can promise about forces and old disks](limits-of-forces-and-old-disks.md)
 
 ## Syncing a replica
 
@@ -102,6 +103,7 @@ product as it is.
 - [A search judges its own hits](far-hits.md)
 - [Selecting, listing and checking the matches of a filter](filter-matches.md)
 - [Short codes in the order of the cells](short-codes.md)
+- [Lists of nearest nodes for costly frequent queries](listed-queries.md)
 
 ## Storage
 
@@ -158,6 +160,8 @@ product as it is.
 - [Baseline: 0.3.0 (dccea1b) on the marketplace workload](marketplace-baseline.md)
 - [Where the time goes: the main job at full size, on commit a2431159](full-size-0.4.0.md)
 - [The main job at full size, in 0.5.0](full-size-0.5.0.md)
+- [Runs of version 0.4.0](runs-of-0.4.0.md)
+- [Faults, recall and backups at full size](faults-at-full-size.md)
 
 ## Bugs
 

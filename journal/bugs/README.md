@@ -201,7 +201,7 @@ released or checked; the commit after it restores 5ac28ac.
 - [An absent replica lets a dropped index's vectors move into memory](absent-replica-triggers-evacuation.md)
 - [A `remote` replica stores the vectors that it redoes](remote-redo-stores-vectors.md)
 - [Memory in the allocator's partly used pages](uncounted-memory.md) (open)
-- [A node with its files on a tmpfs was killed while it was filled](tmpfs-kills-node.md) (open for a voter without a primary)
+- [A node with its files on a tmpfs was killed while it was filled](tmpfs-kills-node.md) (open for one large record)
 - [Stalled uploads refused other clients' large requests for good](stalled-upload-holds-budget.md)
 - [Deletes get `OOM` once another program has taken the disk reserve](deletes-refused-on-exhausted-disk.md) (open)
 - [A replica without vectors cannot search without a holder](no-reachable-holder.md) (open)
@@ -286,7 +286,7 @@ released or checked; the commit after it restores 5ac28ac.
 - [Removed fine codes stayed in memory, uncounted](removed-fine-codes-stay-in-memory.md)
 - [The digest of a restored backup of 20M vectors differed from its source's](restored-digest-differs.md)
 - [A repeated restore trusted the page cache after a failed fsync](resumed-restore-trusts-page-cache.md)
-- [A rollback to 0.4.0 can exceed the memory](rollback-exceeds-memory.md) (open)
+- [A rollback to 0.4.0 can exceed the memory](rollback-exceeds-memory.md) (open for sparse numbers)
 - [A rolling restart gave routed writes an unknown outcome](rolling-restart-times-out-routed-writes.md)
 - [A router took gigabytes with a limit of 128 MB](routed-replies-exceed-client-memory.md)
 - [A timed-out routed write overwrote its client's later one](routed-write-overwrites-later-one.md)
@@ -309,13 +309,13 @@ released or checked; the commit after it restores 5ac28ac.
 - [A routed write hid that an earlier one was abandoned](write-hides-abandoned-write.md)
 - [`FT.TAGVALS`, `FIRST_VALUE` and `FT.CREATE` were refused below their limits](wrong-refusals-of-small-results.md)
 - [After a burst of writes, the second stage stops yielding to the stream](burst-suspends-stream-priority.md)
-- [A search trusts the hits of one cluster, and misses another](searches-miss-a-second-cluster.md) (open)
+- [A search trusted the hits of one cluster, and missed another](searches-miss-a-second-cluster.md)
 - [A router's closed-loop clients were refused, and an overload went undetected](closed-loop-clients-get-refusals.md)
 - [New replicas in disk mode add little capacity until they have all vectors](disk-replicas-add-no-capacity.md)
 - [The effort of a large index followed noise](effort-follows-noise.md)
 - ["Not in my category" missed the query's brand if every product had one](exclusion-filter-misses-brands-of-all-products.md)
 - [The recall of opposed filters fell with the size of the index](filtered-recall-falls-with-size.md)
-- [A hard topic made frequent searches exact, and the cluster collapsed (open)](hard-topic-makes-searches-exact.md)
+- [A hard topic made frequent searches exact, and the cluster collapsed](hard-topic-makes-searches-exact.md)
 - [Popular vectors fill a slow link](popular-vectors-fill-slow-link.md)
 - [A rebuilt replica trailed its primary on uniform vectors](rebuilt-replica-trails-on-uniform-vectors.md)
 - [Clients that reconnect after a timeout got few answers](reconnecting-clients-collapse-goodput.md)
