@@ -22,6 +22,8 @@ A complete pipeline looks like a paused one, so two kinds of client are exempt. 
 - *A pause across a shutdown.* The drain waits for it, within its 3 s.
 - *A slow pipeline.* One that has sent an unversioned `HINCRBY` or `HINCRBYFLOAT` 1.5 s ago is read up to 27/32 of the budget, once. Other writes converge when they are repeated, so a bulk load keeps its share of 3/8. An independent tester (a model) found that a pipeline above the budget was then not read at all until the excess had been executed, so redis-py timed out and repeated its increment. It now keeps the minimum rate meanwhile.
 
+**A regression of that rule** was found by another independent tester (a model). Each connection kept 2 MiB/s for as long as the budget was low. 24 streaming loaders exceeded the rate of execution, so after one stall they held 27/32 of the budget until the load ended, and another client's large request got `OOM`. Such a connection now reads at most one byte for every two that it executes, so the excess shrinks for any number of connections, at half the rate of execution or more. A time limit would have brought the resend back for a slow pipeline, and small replies do not show whether a client reads them. The test is `read_half_of_the_executed_bytes_after_a_stall_has_filled_the_budget`.
+
 **What no server can fix.** A node sees bytes and their times. It does not see whether the client has read a reply, because the client's kernel acknowledges that either way.
 
 1. *A longer pause.* For any time T, a pipeline that pauses for T sends the same bytes at the same times as two pipelines that are T apart. A Sentinel client leaves a former primary only after a close or `READONLY`, and resends its pipeline after either. So a node that ever moves the second client makes the first one resend, for some T. A process that ever exits does the same. The constants only select T.

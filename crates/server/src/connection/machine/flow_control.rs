@@ -61,9 +61,10 @@ pub struct FlowControl {
     received_bytes: usize,
     /// Bytes by which the last interval fell short of the minimum, less those read ahead since.
     missing_bytes: usize,
-    /// The connection was overdue during the current shortage of the budget. It keeps the minimum rate
-    /// meanwhile, because its client would time out while the excess is executed.
-    was_overdue: bool,
+    /// `read_ahead_bytes` when the connection was last overdue while the budget is low, less the bytes read
+    /// ahead since. Below it the minimum rate applies, because the client would time out while the excess is
+    /// executed. That allows one byte for every two executed, so the excess of any number of connections shrinks.
+    overdue_limit_bytes: usize,
     output_timeout: Duration,
     /// Since when the socket has accepted no output.
     output_stall_start: Option<Instant>,
@@ -78,7 +79,7 @@ impl FlowControl {
             interval_end: None,
             received_bytes: 0,
             missing_bytes: 0,
-            was_overdue: false,
+            overdue_limit_bytes: 0,
             output_timeout,
             output_stall_start: None,
         }
@@ -88,7 +89,10 @@ impl FlowControl {
         self.has_read_all_input |= byte_count == 0;
         self.last_input_time = now;
         match is_read_ahead {
-            true => self.missing_bytes = self.missing_bytes.saturating_sub(byte_count),
+            true => {
+                self.missing_bytes = self.missing_bytes.saturating_sub(byte_count);
+                self.overdue_limit_bytes = self.overdue_limit_bytes.saturating_sub(byte_count);
+            }
             false => self.received_bytes = self.received_bytes.saturating_add(byte_count),
         }
     }
@@ -156,8 +160,14 @@ impl FlowControl {
         let wait_duration = now - *self.wait_start.get_or_insert(now);
         let is_overdue = mode == ReadAheadMode::OverduePipeline
             || (mode == ReadAheadMode::Pipeline && wait_duration >= STALL_TIMEOUT);
-        self.was_overdue = is_overdue || (self.was_overdue && budget.is_low);
-        let has_capacity = !budget.is_low || (self.was_overdue && budget.has_pipeline_capacity);
+        if is_overdue {
+            self.overdue_limit_bytes = buffers.read_ahead_bytes;
+        } else if !budget.is_low {
+            self.overdue_limit_bytes = 0;
+        }
+        let has_capacity = !budget.is_low
+            || (buffers.read_ahead_bytes < self.overdue_limit_bytes
+                && budget.has_pipeline_capacity);
         let is_due = (buffers.read_ahead_bytes < max_bytes && budget.has_read_ahead_capacity)
             || (is_overdue && budget.has_pipeline_capacity)
             || (self.missing_bytes > 0 && mode != ReadAheadMode::Suspended && has_capacity)

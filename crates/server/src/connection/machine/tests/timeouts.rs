@@ -283,6 +283,28 @@ fn read_an_advancing_pipeline_with_an_increment_beyond_the_read_ahead_capacity_o
 }
 
 #[test]
+fn read_half_of_the_executed_bytes_after_a_stall_has_filled_the_budget() {
+    const EXECUTED_BYTES_PER_SECOND: usize = 1 << 20;
+    let wait = Wait::Request(WaitReason::Other);
+    let mut driver = Driver::new(&[Event::WritePermitAcquired]);
+    driver.status.budget.is_low = true;
+    driver.status.budget.has_pipeline_capacity = true;
+    let mut byte_count = driver.count_read_ahead_bytes(wait, 2000);
+    assert_eq!(byte_count, 64 << 20);
+    for _ in 0..100 {
+        let remaining_bytes = byte_count - EXECUTED_BYTES_PER_SECOND;
+        driver.status.buffers.read_ahead_bytes = remaining_bytes;
+        driver.machine.finish_request();
+        byte_count = driver.count_read_ahead_bytes(wait, 999);
+        let read_bytes = byte_count - remaining_bytes;
+        assert!(
+            read_bytes.abs_diff(EXECUTED_BYTES_PER_SECOND / 2) <= CHUNK_BYTES,
+            "read {read_bytes} bytes with {remaining_bytes} remaining"
+        );
+    }
+}
+
+#[test]
 fn wait_for_a_paused_pipeline_at_a_shutdown() {
     for (byte_count, expected_ms) in [(1000, 0), (CHUNK_BYTES, 3000)] {
         let parsed = Event::InputParsed {
