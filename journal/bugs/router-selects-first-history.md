@@ -17,6 +17,8 @@ The first attempt took a read replica that does not serve for evidence. But a fe
 
 A tie remains between two groups whose disks were all copied at one stop. They are symmetric, so no rule can select the right one, and two routers that each took their first would split their clients' writes. A new router that finds a serving voter in each now uses neither, as with two clusters, until one of them is fenced or follows the other. At first it ranked them again at each report, and an independent tester (a model) made it select a copy by stopping its primary. A running router keeps its own, which alone has the writes that it has acknowledged.
 
+**Open.** An independent tester (a model) showed that a router selects a copy if it starts while the voters of either are down or loading. `find_tie` runs once, and counts only serving voters. Counting other nodes would also match a healthy cluster beside a node with an old disk, and a tie ends only by the reports of two voters. No fix was tried. `tests/known_issues/test_diverged_copies.py` is expected to fail.
+
 **Cost.** A connection that has seen the history that the router leaves gets one `ERR`.
 
 **Tests.** `crates/forwarding/src/nodes/view_tests.rs`, and `crates/forwarding/src/writes/cluster_simulation`.
