@@ -22,6 +22,9 @@ The `OOM` reply names those bytes and `UPGRADE FINALIZE`. The estimate uses the 
 The first version charged writes only in this release's sizes. An independent tester (a model) passed the limit threefold between two estimates, with 1,000 indexes: in 0.4.0 an index's first document in a stripe
 takes 930 bytes for each field. New rows and `FT.ALTER` are now charged that too.
 
+The same tester then had 0.4.0 killed in 2.5 GiB with 260 indexes of sparse numbers, where it leaves much of its memory uncounted. So the estimate now adds the bitmap of each field of a stripe, and a quarter of each
+numeric column, to the figures above. It admits 8% fewer of those documents than 0.4.0 does, and remains a model: other data may need more.
+
 Data of 0.3.0 can be beyond that limit from the start, and no rollback to 0.4.0 is possible for them. So a primary that begins with an estimate above 5/4 of the limit logs that, and counts only its own sizes.
 
 **Rejected.** One factor for all filter indexes: the true ratio is between 1 and 6.5. Counting the old sizes in each update would slow every write of every cluster.

@@ -20,6 +20,9 @@ const TERM_INDEX_BYTES: f64 = 700.0;
 const TABLE_BYTES: f64 = 150.0;
 const BOUND_BYTES: f64 = 32.0;
 const NUMERIC_ENTRY_BYTES: f64 = 5.6;
+/// The first allocations of a NUMERIC field, and what the allocator adds to its short columns.
+const NUMERIC_INDEX_BYTES: f64 = 150.0;
+const NUMERIC_COLUMN_FACTOR: f64 = 1.25;
 /// A column is an array if one in this many offsets has a value.
 const MAX_ELEMENTS_PER_VALUE: f64 = 8.0;
 /// The mean capacity of an array for each of its elements.
@@ -80,12 +83,17 @@ impl Stripes {
             }
             FieldIndex::Numeric(..) => {
                 self.estimate_column_bytes(value_count, self.end_offset, size_of::<u64>())
+                    * NUMERIC_COLUMN_FACTOR
                     + value_count * NUMERIC_ENTRY_BYTES
+                    + self.count_copies(value_count) * NUMERIC_INDEX_BYTES
             }
             FieldIndex::Keys(bounds) => self.estimate_bound_bytes(bounds),
             FieldIndex::Rows(_) | FieldIndex::RequiredVector => 0.0,
         };
-        copy_count * FIELD_BYTES + self.estimate_bitmap_bytes(value_count) + index_bytes
+        // That release does not count the allocations of this bitmap, but needs them to start.
+        let bitmap_bytes =
+            self.count_copies(value_count) * BITMAP_BYTES + self.estimate_bitmap_bytes(value_count);
+        copy_count * FIELD_BYTES + bitmap_bytes + index_bytes
     }
 
     fn estimate_bitmap_bytes(self, row_count: f64) -> f64 {

@@ -15,7 +15,8 @@ struct DataShape {
     word_count: usize,
     vocabulary_size: usize,
     document_count: usize,
-    /// The `used_memory` that a node of 0.4.0 with four shards reported for such documents.
+    /// The `used_memory` that a node of 0.4.0 with four shards reported for such documents. It omits
+    /// up to a tenth, which the estimate includes.
     version_4_mib: f64,
 }
 
@@ -108,7 +109,7 @@ fn estimate_the_memory_of_the_former_release() {
         primary.write_all((0..shape.document_count).map(|own| shape.generate_document(own)));
         let estimated_mib = estimate_former_bytes(&primary) as f64 / MIB;
         assert!(
-            (estimated_mib / shape.version_4_mib - 1.0).abs() < 0.1,
+            (0.95..1.15).contains(&(estimated_mib / shape.version_4_mib)),
             "estimated_mib is {estimated_mib}: expected about {}",
             shape.version_4_mib
         );
@@ -122,7 +123,7 @@ fn admit_what_the_former_release_holds_until_the_upgrade_is_finalized() {
     primary.planner = Planner::new();
     let refusal = shape.write_until_refused(&mut primary);
     let key_count = primary.store.get_key_count() as usize;
-    let expected_counts = shape.document_count..shape.document_count * 5 / 4;
+    let expected_counts = shape.document_count * 9 / 10..shape.document_count * 23 / 20;
     assert!(expected_counts.contains(&key_count), "{key_count}");
     assert_error_contains(refusal, "UPGRADE FINALIZE");
 
