@@ -114,3 +114,14 @@ These are single runs of `vecgraft bench upgrade --workload marketplace --rows 1
 | 15,000 | 100 | 4 | 5,600 | 4.3 s | 0 of 17,082 | 0 | 712 ms |
 
 The last three runs overloaded the cluster, so upgrade only with capacity to spare for the node that is down. An upgrade at a sustained 15,000 writes/s is not measured.
+
+## Many replicas
+
+On [these runs](../docs/performance.md#many-replicas):
+
+The target for the slowest is 1.5 times a lone replica's time, and it is missed: 2.2 to 2.6 at once. A member's core also relays chunks and runs the tunnel, so its transfer
+takes 8 s instead of 4. The build had no link-time optimization, and the write p99 was high and uneven before any replica started, for an unknown reason. On other such machines it was 8 to 53 ms.
+No replica had all vectors at the end of a run: they arrived at 20 to 27 MB/s.
+
+The primary sent 12 MB/s and used 3.0 to 3.5 cores until 100 replicas served, and 3.1 to 3.6 cores with one. It keeps one connection for each replica's polls.
+Until three replicas have all vectors, each voter also has a connection for each serving replica without them, and one for each of that replica's event loops that has searched.

@@ -39,21 +39,27 @@ pub fn record_idle_answers(recording: &mut Recording, timeout: Duration) -> Resu
             arguments.extend(options.split(' ').map(str::as_bytes));
             let vector = bytemuck::cast_slice(queries.get_vector(query_index));
             arguments.extend([b"PARAMS", &b"2"[..], b"q", vector]);
-            let sent_us = get_time_us();
-            let mut replies = crate::wait_until("answers at one position", timeout, || {
-                fetch_replies_at_one_position(recording, &arguments)
-            })?;
-            for (node, reply) in &replies {
-                let answer = IdleAnswer {
-                    request: format!("{query} {options}"),
-                    query_index,
-                    position: reply.split_position()?.0,
-                    reply_hash: xxh3_64(format!("{reply:?}").as_bytes()),
-                };
-                let kind = EventKind::IdleAnswer(answer.into());
-                events.push(Event::create_since(*node, sent_us, kind));
-            }
-            anyhow::Ok(replies.pop().map(|(_, reply)| reply))
+            crate::wait_until("answers at one position", timeout, || {
+                let sent_us = get_time_us();
+                let mut replies = fetch_replies(recording, &arguments)?;
+                let mut positions = Vec::new();
+                for (node, reply) in &replies {
+                    let answer = IdleAnswer {
+                        request: format!("{query} {options}"),
+                        query_index,
+                        position: reply.split_position()?.0,
+                        reply_hash: xxh3_64(format!("{reply:?}").as_bytes()),
+                    };
+                    positions.push(answer.position);
+                    let kind = EventKind::IdleAnswer(answer.into());
+                    events.push(Event::create_since(*node, sent_us, kind));
+                }
+                ensure!(
+                    positions.iter().all(|position| *position == positions[0]),
+                    "positions are {positions:?}"
+                );
+                Ok(replies.pop().map(|(_, reply)| reply))
+            })
         };
         let create_knn =
             |neighbor_count| format!("{filter}=>[KNN {neighbor_count} @v $q AS score]");
@@ -72,11 +78,8 @@ pub fn record_idle_answers(recording: &mut Recording, timeout: Duration) -> Resu
     Ok(())
 }
 
-/// Returns the reply of each node with the shared graph, or an error if their positions differ.
-fn fetch_replies_at_one_position(
-    recording: &Recording,
-    arguments: &[&[u8]],
-) -> Result<Vec<(usize, Reply)>> {
+/// Returns the reply of each node with the shared graph.
+fn fetch_replies(recording: &Recording, arguments: &[&[u8]]) -> Result<Vec<(usize, Reply)>> {
     let mut connections = Vec::new();
     for node in 0..recording.cluster.addresses.len() {
         let mut connection = recording.cluster.connect_node(node)?;
@@ -84,22 +87,14 @@ fn fetch_replies_at_one_position(
             connections.push((node, connection));
         }
     }
-    let replies = std::thread::scope(|scope| {
+    std::thread::scope(|scope| {
         let threads = Vec::from_iter(connections.into_iter().map(|(node, mut connection)| {
             scope.spawn(move || Ok((node, connection.call_binary_command(arguments)?)))
         }));
         (threads.into_iter())
             .map(|thread| thread.join().expect("a search thread panicked"))
-            .collect::<Result<Vec<_>>>()
-    })?;
-    let positions = (replies.iter())
-        .map(|(_, reply)| Ok(reply.split_position()?.0))
-        .collect::<Result<Vec<_>>>()?;
-    ensure!(
-        positions.iter().all(|position| *position == positions[0]),
-        "positions are {positions:?}"
-    );
-    Ok(replies)
+            .collect()
+    })
 }
 
 fn parse_first_score(reply: &Reply) -> Result<Option<f32>> {
