@@ -147,6 +147,6 @@ On 1M `text` vectors, an unfiltered search reads 13,800 codes in place of 11,400
 - **The farthest sixth of the `text` queries had 0.94 at `k` = 10** at 19M. With the later seeds, one run at 18M measured 0.968 ± 0.005. Their missing neighbors share a rare word with them and lie in other categories. Three more levels give 0.968 for four times the cost, 256 seeded
   cells 0.942, and a cell search 0.964. [Calibration](stable-calibration.md) raises the effort for them.
 - Brand names on real embeddings miss one or two neighbors each, which no observation predicts well: the best caught 40% of those misses in 5% of the ordinary queries.
-- A range near the mean of many Gaussian clusters finds 0.984 of its matches, which are single extreme members of up to ten clusters.
+- A range near the mean of many Gaussian clusters finds 0.97 to 0.985 of its matches, which are single extreme members of up to ten clusters.
 - Series queries were not measured above 600,000 vectors. Hits that are near by chance come nearer as an index grows, so the thresholds on the relative distance will catch fewer of them.
 - A search reads at least the vectors of its hits, which is 37 for the marketplace's mix of `k`. With 4 bits for each component it reads two to four times that, and a margin that is smaller by one standard deviation costs hard queries 0.01.

@@ -6,6 +6,7 @@
 
 **Cause.** Such a query skipped the check of its hits, and ranked the neighbors that its last measurement on the primary's graph had missed. One that missed over a fifth was refused.
 
-**Fix and cost.** [The planner keeps a list of all near nodes](../listed-queries.md), whatever the links find.
+**Fix and cost.** [The planner keeps a list of all near nodes](../listed-queries.md), whatever the links find. Another such tester showed that its first version, which kept 39 bits of the query's hash, answered
+an unrelated query from a list. It now keeps all 64.
 
 **Test.** `keep_the_list_of_a_frequent_query_complete_under_writes` in `crates/store/tests/search/scan_levels.rs`.

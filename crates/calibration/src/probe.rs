@@ -302,10 +302,9 @@ impl Prober<'_> {
         let (table, graph) = (self.table, self.graph);
         (self.pause)();
         let Some(request) = &mut query.request else {
-            let level_query = SearchQuery {
-                excluded: query.source_node,
-                ..create_level_query(table, levels, query.vector, neighbor_count)?
-            };
+            let mut level_query = create_level_query(table, levels, query.vector, neighbor_count)?;
+            level_query.excluded = query.source_node;
+            level_query.checks_hits &= self.store.state.read().catalog.allows_checked_probes();
             if is_scan {
                 return Some(
                     (graph.scan_all_nodes(level_query, table, self.scratch, self.pause)).into(),

@@ -60,6 +60,8 @@ impl Search<'_> {
         let kind = SearchKind::new(self.request.filter != Filter::All, knn.neighbor_count);
         let levels = (self.context.fixed_levels)
             .or_else(|| clause.effort_model.find_levels(table, &clause.vector, kind));
+        let may_check_hits =
+            self.context.fixed_levels.is_none() || self.catalog.allows_checked_probes();
         let plan_query = |levels| NearestQuery {
             clause,
             result_count,
@@ -77,6 +79,7 @@ impl Search<'_> {
                     &*graph,
                     SearchQuery {
                         pinned,
+                        checks_hits: traversal.checks_hits && may_check_hits,
                         ..traversal
                     },
                 )

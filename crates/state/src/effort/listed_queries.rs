@@ -49,7 +49,19 @@ pub struct NodeList<'a> {
 
 impl ListKey {
     pub fn from_vector_hash(vector_hash: u64) -> Self {
-        Self((vector_hash | LIST_HASH_BITS) & !COMPLETE_BIT)
+        Self(vector_hash)
+    }
+}
+
+impl FrequentQuery {
+    /// The entry of a list has the low bits of its key in `vector_hash`, and the others in place of a first node.
+    fn decode_list(&self) -> Option<(ListKey, NodeList<'_>)> {
+        let (high_bits, nodes) =
+            (self.missed_nodes.split_first()).filter(|_| self.vector_hash >= LIST_HASH_BITS)?;
+        let key =
+            u64::from(high_bits.0).wrapping_mul(COMPLETE_BIT) + self.vector_hash % COMPLETE_BIT;
+        let is_complete = self.vector_hash & COMPLETE_BIT != 0;
+        Some((ListKey(key), NodeList { is_complete, nodes }))
     }
 }
 
@@ -61,13 +73,7 @@ impl Calibration {
     }
 
     pub fn iterate_lists(&self) -> impl Iterator<Item = (ListKey, NodeList<'_>)> {
-        self.split_frequent_queries().1.iter().map(|query| {
-            let list = NodeList {
-                is_complete: query.vector_hash & COMPLETE_BIT != 0,
-                nodes: &query.missed_nodes,
-            };
-            (ListKey::from_vector_hash(query.vector_hash), list)
-        })
+        (self.split_frequent_queries().1.iter()).filter_map(FrequentQuery::decode_list)
     }
 
     pub fn find_list(&self, key: ListKey) -> Option<NodeList<'_>> {
@@ -77,18 +83,23 @@ impl Calibration {
     /// Replaces or removes the list with `key`. The nodes of `list` may have any order, and repeat.
     pub fn set_list(&mut self, key: ListKey, list: Option<NodeList<'_>>) {
         let queries = &mut self.frequent_queries;
-        queries.retain(|query| query.vector_hash & !COMPLETE_BIT != key.0);
-        if let Some(list) = list {
-            let mut missed_nodes = list.nodes.to_vec();
-            missed_nodes.sort_unstable();
-            missed_nodes.dedup();
-            queries.extend(
-                (missed_nodes.len() <= MAX_LISTED_NODE_COUNT).then(|| FrequentQuery {
-                    vector_hash: key.0 | (u64::from(list.is_complete) * COMPLETE_BIT),
-                    missed_nodes,
-                }),
-            );
-            queries.sort_unstable_by_key(|query| query.vector_hash);
+        queries.retain(|query| {
+            query
+                .decode_list()
+                .is_none_or(|(own_key, _)| own_key != key)
+        });
+        let Some(list) = list else { return };
+        let mut missed_nodes = list.nodes.to_vec();
+        missed_nodes.sort_unstable();
+        missed_nodes.dedup();
+        if missed_nodes.len() <= MAX_LISTED_NODE_COUNT {
+            missed_nodes.insert(0, SlotIndex((key.0 / COMPLETE_BIT) as u32));
+            let low_bits = u64::from(list.is_complete) * COMPLETE_BIT + key.0 % COMPLETE_BIT;
+            queries.push(FrequentQuery {
+                vector_hash: LIST_HASH_BITS | low_bits,
+                missed_nodes,
+            });
+            queries.sort_by_key(|query| query.vector_hash);
         }
     }
 }

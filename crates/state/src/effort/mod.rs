@@ -21,7 +21,7 @@ use crate::store::State;
 use crate::table::Table;
 use std::sync::Arc;
 use vecgraft_graph::{Neighbor, RequiredScan, SearchQuery};
-use vecgraft_model::{KnnClause, SlotIndex, TableId};
+use vecgraft_model::{ClusterVersion, KnnClause, SlotIndex, TableId};
 
 /// The calibrations that apply to a table on this node. A search gets the higher effort of the two.
 #[derive(Clone, Default)]
@@ -138,6 +138,14 @@ pub fn plan_traversal<'a>(
         required_scan,
         ..query
     })
+}
+
+impl Catalog {
+    /// Returns whether the searches of a calibration may check their hits. Before cluster version 5 its levels
+    /// must also suffice for nodes of the earlier release, which have no such check.
+    pub fn allows_checked_probes(&self) -> bool {
+        self.cluster_version >= ClusterVersion::V5
+    }
 }
 
 impl State {

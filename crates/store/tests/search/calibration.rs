@@ -6,6 +6,7 @@ use rand::{RngExt, SeedableRng};
 use std::ops::Range;
 use std::sync::Arc;
 use vecgraft_model::*;
+use vecgraft_search::{ExecuteReads, SearchContext};
 use vecgraft_state::effort::{EXACT_LEVEL, EffortLevels, FarQueries, SearchKind};
 use vecgraft_store::{Calibration, Maintenance};
 use vecgraft_vectors::StorageConfig;
@@ -279,4 +280,26 @@ fn follow_a_later_raise_of_the_primary_on_a_rebuilt_graph() {
             Some(EffortLevels::from_level(expected_level))
         );
     }
+}
+
+#[test]
+fn measure_searches_without_their_check_until_all_nodes_have_it() {
+    let mut fixture = create_fixture(15_000, DEFAULT_TARGET_RECALL);
+    fixture.finish_background_work();
+    let count_probe_codes = |fixture: &Fixture| {
+        let mut context = SearchContext::create_internal();
+        context.fixed_levels = Some(EffortLevels::from_target_recall(DEFAULT_TARGET_RECALL));
+        let request = create_knn_request(Filter::All, &generate_vector(u32::MAX), 10, None);
+        (fixture
+            .store
+            .search(&request, &mut context, &mut SearchResponse::default()))
+        .unwrap();
+        context.get_work().code_count + context.get_work().vector_count
+    };
+    let unchecked_count = count_probe_codes(&fixture);
+    fixture.commit_batch(
+        Vec::new(),
+        &[Maintenance::RaiseClusterVersion(ClusterVersion::V5)],
+    );
+    assert!(count_probe_codes(&fixture) > unchecked_count);
 }

@@ -239,3 +239,23 @@ fn keep_the_list_of_a_frequent_query_complete_under_writes() {
     insert_vectors(&mut fixture, 80_000..80_001, 0.5);
     assert!(!uses_list(&fixture));
 }
+
+#[test]
+fn tell_the_lists_of_hashes_apart_that_differ_in_any_bit() {
+    let mut calibration = Calibration::from_levels(TableId(0), EffortLevels::default(), 1.0, 0);
+    let (hash, nodes) = (0x1234_5678_9abc_def0, &[SlotIndex(7)][..]);
+    let list = NodeList {
+        is_complete: true,
+        nodes,
+    };
+    calibration.set_list(ListKey::from_vector_hash(hash), Some(list));
+    let find_nodes = |hash| {
+        Some(
+            calibration
+                .find_list(ListKey::from_vector_hash(hash))?
+                .nodes,
+        )
+    };
+    assert_eq!(find_nodes(hash), Some(nodes));
+    assert!((0..64).all(|bit| find_nodes(hash ^ (1 << bit)).is_none()));
+}
