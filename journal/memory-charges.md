@@ -31,6 +31,10 @@ At 2b01b3e, with seed 31, memory mode passed 30 minutes: 1,021 actions, and a pe
 After that fix, with seed 31 and two shared cores for all nodes, both modes passed 30 minutes. Memory mode at 8dbf983 had 1,140 actions and a peak of 842 MiB,
 and disk mode at 7766d46 had 615 actions and a peak of 758 MiB.
 
+With a router, continual backups and six concurrent large reads, three runs of 30 minutes passed: memory mode twice with seed 5, and disk mode with seed 6. **The margin is thin.** In memory mode a node's resident peak was
+1,015 MiB in one run and 1,040 in the other, of which about 28 are pages of the binary that another cgroup pays for. The cause of those peaks was not found. Disk mode peaked at 950, and the router at 250.
+In memory mode 2% of the refusals were for the process and not for `--max-memory`, both before and after the [reallocation of sparse blocks](bugs/uncounted-memory.md).
+
 The short form runs in CI without cgroups, at an eighth of the sizes. It bounds resident memory by the documented shares, 448 MiB in all; its peak was 207 MiB in the one run of each mode that was read.
 
 The very first run, before followers reported their memory, peaked at 1,012 MiB on one voter and 977 on another. After `FLUSHALL` a lone node kept 223 MiB resident, of which 75 were allocated. The rest is in the allocator's partly used pages, more on 32 cores than on 4. Collecting on each worker thread returned only 10 to 25 MiB, and was not kept. Instead, writes now stop 128 MiB below the machine's limit, not 64, and on any voter that must keep its data. The second run peaked at 931 MiB.
