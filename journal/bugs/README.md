@@ -286,7 +286,7 @@ released or checked; the commit after it restores 5ac28ac.
 - [Removed fine codes stayed in memory, uncounted](removed-fine-codes-stay-in-memory.md)
 - [The digest of a restored backup of 20M vectors differed from its source's](restored-digest-differs.md)
 - [A repeated restore trusted the page cache after a failed fsync](resumed-restore-trusts-page-cache.md)
-- [A rollback to 0.4.0 can exceed the memory](rollback-exceeds-memory.md) (open for sparse numbers)
+- [A rollback to 0.4.0 can exceed the memory](rollback-exceeds-memory.md) (an estimate remains)
 - [A rolling restart gave routed writes an unknown outcome](rolling-restart-times-out-routed-writes.md)
 - [A router took gigabytes with a limit of 128 MB](routed-replies-exceed-client-memory.md)
 - [A timed-out routed write overwrote its client's later one](routed-write-overwrites-later-one.md)
@@ -354,3 +354,5 @@ released or checked; the commit after it restores 5ac28ac.
 - [Clients that sent one long pipeline each were refused](uploads-count-as-overload.md)
 - [A users file whose lines end in a carriage return lost its users](users-file-with-carriage-returns.md)
 - [Bug 89: a round trip of over 1.2 s left no primary](very-distant-nodes.md)
+- [Under a new primary, a replica of 0.4.0 kept a low recall](former-replica-has-low-recall.md)
+- [A range near the mean of many clusters misses over 1% of its matches (open)](range-among-clusters-misses-matches.md)
