@@ -187,6 +187,25 @@ def test_order_the_variants_of_a_product_by_their_vectors_from_the_first_query(
     assert get_vector_info(primary)["uses_fine_codes"]
 
 
+@pytest.mark.xfail(reason="the radius is compared with inexact distances", strict=False)
+def test_find_99_percent_of_a_range_with_fine_codes(primary: Node) -> None:
+    model = EmbeddingModel(DIMENSION, 1)
+    vectors, queries = model.generate_vectors(ROW_COUNT), model.generate_vectors(300)
+    create_index(primary, "SQ4")
+    write_rows(primary, vectors, range(ROW_COUNT))
+    wait_for_fine_codes(primary)
+
+    found_count = 0
+    for query in queries:
+        distances = 1 - vectors.astype(np.float64) @ query
+        rows = np.argsort(distances)[:11]
+        term = f"@v:[VECTOR_RANGE {distances[rows[9:]].mean()} $q]"
+        options = ["NOCONTENT", "LIMIT", 0, 100, "PARAMS", 2, "q", encode_vector(query)]
+        _, *keys = primary.execute("FT.SEARCH", "i", term, *options)
+        found_count += len({int(key[2:]) for key in keys} & set(rows[:10]))
+    assert found_count >= 0.99 * 10 * len(queries)
+
+
 def test_rank_by_the_vectors_in_an_exact_search(cluster: Cluster, primary: Node) -> None:
     model = EmbeddingModel(DIMENSION, 1)
     vectors, queries = model.generate_vectors(ROW_COUNT), model.generate_vectors(20)

@@ -167,6 +167,40 @@ def test_repeat_the_read_of_a_log_beside_voters_that_have_restarted(
     assert (replica.data_directory / "log.damaged").exists() == is_permanent
 
 
+@pytest.mark.xfail(
+    reason="only the unreadable segment shows that the voters lack writes",
+    raises=AssertionError,
+    strict=False,
+)
+def test_keep_an_unreadable_log_from_voters_that_all_have_old_disks(cluster: Cluster) -> None:
+    voters = cluster.start_voters((4, 2))
+    keys = StoredKeys(voters[0], key_count=200)
+    replica = cluster.start_replica(*voters)
+    save_checkpoints([replica], keys)
+    kill_nodes(voters)
+    images = [
+        shutil.copytree(voter.data_directory, voter.data_directory.with_name(f"image-{index}"))
+        for index, voter in enumerate(voters)
+    ]
+    write_batch(cluster, [voter.start() for voter in voters], keys)
+    replica.wait_until_serving(keys.get_position())
+    assert replica.terminate() == 0
+    kill_nodes(voters)
+    for voter, image in zip(voters, images, strict=True):
+        shutil.rmtree(voter.data_directory)
+        image.rename(voter.data_directory)
+    primary = cluster.wait_for_primary([voter.start() for voter in voters])
+    for number in range(2000):
+        primary.execute("HSET", "other", "n", number)
+    preload_failing_reads(cluster, [replica]).hardlink_to(find_file(replica, "log/*.segment"))
+
+    replica.spawn()
+    damaged_log_path = replica.data_directory / "log.damaged"
+    wait_until(lambda: damaged_log_path.exists() or not replica.is_running(), "a decision")
+
+    assert not damaged_log_path.exists()
+
+
 def test_keep_an_unreadable_log_from_the_voters_of_another_cluster(
     cluster: Cluster, primary: Node
 ) -> None:
