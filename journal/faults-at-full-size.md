@@ -93,3 +93,8 @@ At equal recall the default is a quarter slower than 0.4.0. 2.7% of its searches
 
 The tests of `crates/distance`, which compare the NEON kernels with the portable ones, pass under `qemu-aarch64` with Rust 1.94. So do the unit tests of `crates/memory`.
 Its test of resident memory fails there, and was not examined.
+
+## 3M × 768
+
+[The figures](../docs/performance.md#at-3-million-documents) are from an otherwise idle machine, except that the host delayed the third run of 0.4.0. The section `sync` gave none:
+all six runs, on both commits, reached a limit of 134 to 162 s after the sync and its hold period had ended. Whether the benchmark's final checks were slow or stuck was not examined.
