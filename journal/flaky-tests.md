@@ -54,3 +54,8 @@ failures of the two voters. Neither the product nor the tests were changed.
 Once an election fitted between two kills, `kill_nodes` began to pause all nodes first, which hid those races from 38 tests. It kills in
 turn again. With gaps of up to 70 ms (five runs of each test) and of up to 500 ms (two runs), one test failed: the new primary's record is
 rightly kept aside after a force. That test and the one of a power loss, whose logs an election would fsync, use `kill_nodes_atomically`.
+
+## Three variants that tie
+
+`test_order_three_variants_that_tie_for_the_last_hit` requires a recall of 0.97. With 40 queries, 48 runs gave 0.965 to 0.99, and three failed: each load trains another quantizer.
+With 300 queries and the same bound, they gave 0.981 to 0.989. The code before the fix gives 0.937 to 0.946.

@@ -27,7 +27,7 @@ def load_compressed_index(primary, vectors):
 
 def test_order_three_variants_that_tie_for_the_last_hit(primary: Node) -> None:
     model = EmbeddingModel(DIMENSION, 1)
-    vectors, queries = model.generate_vectors(4 * ROW_COUNT), model.generate_vectors(40)
+    vectors, queries = model.generate_vectors(4 * ROW_COUNT), model.generate_vectors(300)
     tenth_rows = np.argsort(-queries @ vectors.T)[:, 9]
     vectors = np.vstack(
         [vectors, model.add_noise(np.repeat(vectors[tenth_rows], 2, axis=0), 0.002)]
