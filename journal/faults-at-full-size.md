@@ -97,4 +97,4 @@ Its test of resident memory fails there, and was not examined.
 ## 3M × 768
 
 [The figures](../docs/performance.md#at-3-million-documents) are from an otherwise idle machine, except that the host delayed the third run of 0.4.0. The section `sync` gave none:
-all six runs, on both commits, reached a limit of 134 to 162 s after the sync and its hold period had ended. Whether the benchmark's final checks were slow or stuck was not examined.
+all six runs, on both commits, reached a limit of 134 to 162 s after the sync and its hold period had ended. [Its final check was slow](bugs/sync-benchmark-checks-for-minutes.md).

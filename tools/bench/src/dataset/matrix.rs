@@ -5,9 +5,12 @@
 //! guarantee that, and the checker regenerates single rows that were written in batches.
 
 use multiversion::multiversion;
+use multiversion::target::match_target;
 
 const PANEL_WIDTH: usize = 64;
 const TILE_ROW_COUNT: usize = 4;
+/// The sums of a tile must fit the vector registers. Those of a whole panel do only with AVX-512.
+const NARROW_TILE_WIDTH: usize = 16;
 
 #[derive(Clone, Copy)]
 #[repr(align(64))]
@@ -55,6 +58,14 @@ impl PackedMatrix {
 
 #[multiversion(targets("x86_64+avx512f+fma", "x86_64+avx2+fma"))]
 fn multiply_panels(matrix: &PackedMatrix, rows: &[f32], output: &mut [f32]) {
+    match_target! {
+        "x86_64+avx512f" => multiply_tiles::<PANEL_WIDTH>(matrix, rows, output),
+        _ => multiply_tiles::<NARROW_TILE_WIDTH>(matrix, rows, output),
+    }
+}
+
+#[inline(always)]
+fn multiply_tiles<const WIDTH: usize>(matrix: &PackedMatrix, rows: &[f32], output: &mut [f32]) {
     let inner_count = matrix.inner_count;
     let stride = matrix.get_output_stride();
     let row_count = rows.len() / inner_count;
@@ -64,22 +75,19 @@ fn multiply_panels(matrix: &PackedMatrix, rows: &[f32], output: &mut [f32]) {
             let tile_rows = &rows[row_index * inner_count..];
             let tile_output = &mut output[row_index * stride + panel_index * PANEL_WIDTH..];
             if row_count - row_index >= TILE_ROW_COUNT {
-                multiply_tile::<TILE_ROW_COUNT>(panel, tile_rows, tile_output, stride);
+                multiply_tile::<TILE_ROW_COUNT, WIDTH>(panel, tile_rows, tile_output, stride);
                 row_index += TILE_ROW_COUNT;
             } else {
-                multiply_tile::<1>(panel, tile_rows, tile_output, stride);
+                multiply_tile::<1, WIDTH>(panel, tile_rows, tile_output, stride);
                 row_index += 1;
             }
         }
     }
 }
 
+/// It uses indexes because `zip` is not inlined here without link-time optimization, which is 4 times slower.
 #[inline(always)]
-#[expect(
-    clippy::needless_range_loop,
-    reason = "without link-time optimization `zip` is not inlined here, which is 4 times slower"
-)]
-fn multiply_tile<const ROW_COUNT: usize>(
+fn multiply_tile<const ROW_COUNT: usize, const WIDTH: usize>(
     panel: &[PanelRow],
     rows: &[f32],
     output: &mut [f32],
@@ -87,17 +95,20 @@ fn multiply_tile<const ROW_COUNT: usize>(
 ) {
     let rows: [&[f32]; ROW_COUNT] =
         std::array::from_fn(|index| &rows[index * panel.len()..][..panel.len()]);
-    let mut sums = [[0.0f32; PANEL_WIDTH]; ROW_COUNT];
-    for (inner, weights) in panel.iter().enumerate() {
-        for index in 0..ROW_COUNT {
-            let factor = rows[index][inner];
-            for lane in 0..PANEL_WIDTH {
-                sums[index][lane] = factor.mul_add(weights.0[lane], sums[index][lane]);
+    for first_lane in (0..PANEL_WIDTH).step_by(WIDTH) {
+        let mut sums = [[0.0f32; WIDTH]; ROW_COUNT];
+        for (inner, weights) in panel.iter().enumerate() {
+            let weights = &weights.0[first_lane..first_lane + WIDTH];
+            for index in 0..ROW_COUNT {
+                let factor = rows[index][inner];
+                for lane in 0..WIDTH {
+                    sums[index][lane] = factor.mul_add(weights[lane], sums[index][lane]);
+                }
             }
         }
-    }
-    for (index, row_sums) in sums.iter().enumerate() {
-        output[index * stride..][..PANEL_WIDTH].copy_from_slice(row_sums);
+        for (index, row_sums) in sums.iter().enumerate() {
+            output[index * stride + first_lane..][..WIDTH].copy_from_slice(row_sums);
+        }
     }
 }
 
@@ -118,4 +129,20 @@ pub fn sum_terms(left: &[f32], right: &[f32], compute_term: impl Fn(f32, f32) ->
 
 pub fn compute_dot_product(left: &[f32], right: &[f32]) -> f32 {
     sum_terms(left, right, |a, b| a * b)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compute_identical_products_with_either_tile_width() {
+        let matrix =
+            PackedMatrix::from_fn(37, 70, |inner, column| ((inner * 71 + column) as f32).sin());
+        let rows = Vec::from_iter((0..7 * 37).map(|index| (index as f32).cos()));
+        let [mut wide_output, mut narrow_output] = [1.0, 2.0].map(|value| vec![value; 7 * 128]);
+        multiply_tiles::<PANEL_WIDTH>(&matrix, &rows, &mut wide_output);
+        multiply_tiles::<NARROW_TILE_WIDTH>(&matrix, &rows, &mut narrow_output);
+        assert_eq!(wide_output, narrow_output);
+    }
 }

@@ -9,6 +9,8 @@ use anyhow::{Context, Result, ensure};
 use nix::sched::{CloneFlags, CpuSet, sched_getaffinity, sched_setaffinity, setns};
 use nix::sys::signal::Signal;
 use nix::unistd::Pid;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::process::{CommandExt, parent_id};
 use std::path::{Path, PathBuf};
@@ -41,9 +43,7 @@ impl FromStr for CoreSet {
 impl CoreSet {
     /// Returns the cores on which the calling thread may run.
     pub fn list_own_cores() -> Result<Vec<usize>> {
-        let cores = sched_getaffinity(Pid::from_raw(0))?;
-        let is_allowed = |&core: &usize| cores.is_set(core).unwrap_or(false);
-        Ok((0..CpuSet::count()).filter(is_allowed).collect())
+        Ok(list_cores(&sched_getaffinity(Pid::from_raw(0))?))
     }
 
     pub fn from_cores(cores: &[usize]) -> Result<Self> {
@@ -52,11 +52,29 @@ impl CoreSet {
             .parse()
     }
 
+    /// Returns a pool with one thread for each core of the calling thread and of `core_sets`.
+    pub fn create_shared_pool<'a>(core_sets: impl Iterator<Item = &'a Self>) -> Result<ThreadPool> {
+        let mut cores = BTreeSet::from_iter(Self::list_own_cores()?);
+        cores.extend(core_sets.flat_map(|set| list_cores(&set.cores)));
+        let pool = ThreadPoolBuilder::new().num_threads(cores.len()).build()?;
+        let core_set = Self::from_cores(&Vec::from_iter(cores))?;
+        (pool
+            .broadcast(|_| core_set.confine_current_thread())
+            .into_iter())
+        .collect::<Result<()>>()?;
+        Ok(pool)
+    }
+
     /// Confines the calling thread, and the threads that it starts later.
     pub fn confine_current_thread(&self) -> Result<()> {
         sched_setaffinity(Pid::from_raw(0), &self.cores)
             .with_context(|| format!("cannot use the cores {}", self.text))
     }
+}
+
+fn list_cores(cores: &CpuSet) -> Vec<usize> {
+    let is_set = |&core: &usize| cores.is_set(core).unwrap_or(false);
+    (0..CpuSet::count()).filter(is_set).collect()
 }
 
 #[derive(Debug, clap::Args)]
@@ -105,4 +123,20 @@ pub fn run_launcher(options: LaunchOptions) -> Result<()> {
     let program = &options.command[0];
     let error = Command::new(program).args(&options.command[1..]).exec();
     Err(error).with_context(|| format!("cannot start {}", program.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_a_shared_pool_on_the_cores_of_the_nodes_too() -> Result<()> {
+        let cores = CoreSet::list_own_cores()?;
+        CoreSet::from_cores(&cores[..1])?.confine_current_thread()?;
+        let node_cores = CoreSet::from_cores(&cores)?;
+        let pool = CoreSet::create_shared_pool([&node_cores, &node_cores].into_iter())?;
+        let core_lists = pool.broadcast(|_| CoreSet::list_own_cores().unwrap());
+        assert_eq!(core_lists, vec![cores.clone(); cores.len()]);
+        Ok(())
+    }
 }

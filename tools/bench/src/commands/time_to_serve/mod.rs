@@ -11,7 +11,7 @@ pub use results::{ReplicaResult, TrialResult};
 use crate::check::{CheckOptions, check_history};
 use crate::history::trend::measure_trend;
 use crate::history::{ABSENT, get_time_us};
-use crate::process::{LocalCluster, NodeConfig, Placement, Signal, remove_directory};
+use crate::process::{CoreSet, LocalCluster, NodeConfig, Placement, Signal, remove_directory};
 use crate::raw_copy::measure_raw_copy;
 use crate::summary::{print_summary, wait_with_progress};
 use crate::warm_memory::WarmMemory;
@@ -219,7 +219,11 @@ fn run_trial(
         recall_sample_count: options.recall_sample_count,
         ..CheckOptions::default()
     };
-    let check = check_history(&history, check_options)?;
+    // Exact search takes minutes on the few cores that the load generator needs.
+    eprintln!("Checking {} events.", history.events.len());
+    let node_cores = options.voter_cores.iter().chain(&options.replica_cores);
+    let check = CoreSet::create_shared_pool(node_cores)?
+        .install(|| check_history(&history, check_options))?;
     let summarize_replica = |(node, resource_use): (usize, _)| {
         ReplicaResult::new(
             &history.events,
