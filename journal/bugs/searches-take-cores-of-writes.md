@@ -14,6 +14,6 @@ With saturating searches and 10,000 churn writes/s on six cores, three alternati
 **Cost.** That node answered 310 to 450 searches/s in place of 700 to 760. During a bulk load that uses all cores, searches keep about a tenth of each.
 
 At 18M, a primary whose writes had queued for seconds still spent 0.5 to 1.2 cores on routed searches. Its other threads left part of a core idle, and it got each read whose position the replicas lacked.
-It now offers no core for 1 s after a whole batch of writes has waited, and an overloaded router no longer prefers it to a replica that lags. The effect was not measured, and only the first rule has a test.
+It now offers no core for 1 s after a whole batch of writes has waited, and an overloaded router no longer prefers it to a replica that lags. That left [two gaps](busy-primary-gets-routed-searches.md).
 
 **Test.** `pause_after_each_slice_while_writes_use_all_cores` in `crates/server/src/admission/loop_turn.rs`.

@@ -39,9 +39,9 @@ impl Node {
         self.context.writes.is_accepting() && self.context.local.get_serving_store().is_some()
     }
 
-    /// Returns whether at least a batch of writes waits to be planned.
+    /// Returns whether writes wait longer to be planned than they do with spare cores.
     pub fn has_write_backlog(&self) -> bool {
-        self.context.writes.has_full_batch()
+        self.context.writes.is_delayed()
     }
 
     /// Resolves once the write queue has capacity. Await it before each [`Self::submit`].

@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 use vecgraft_model::{CommandError, DataCommand, Transaction, TransactionResult};
 use vecgraft_store::{Maintenance, NeighborHints, ReplyCharge};
@@ -17,6 +18,8 @@ pub(super) const MAX_BATCH_TRANSACTION_COUNT: usize = 1024;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// The backlog holds this many full batches, so the planner never waits for clients.
 pub(super) const QUEUED_BATCH_COUNT: usize = 4;
+/// With spare cores a write waits for one plan interval of at most 10 ms, and for its neighbor search.
+const MAX_NORMAL_WAIT: Duration = Duration::from_millis(20);
 /// The oldest search is repeated once this many later ones have finished for each that is running.
 const OVERTAKING_SEARCH_COUNT: usize = 4;
 
@@ -71,6 +74,7 @@ struct QueuedWrite {
     /// Shared with the threads that search it.
     transaction: Arc<Transaction>,
     reply_sender: ReplySender,
+    submission_time: Instant,
     /// Approximate.
     byte_count: usize,
     /// `None` while it needs a search.
@@ -123,7 +127,13 @@ impl Backlog {
         self.fills_batches(QUEUED_BATCH_COUNT)
     }
 
-    pub fn fills_batches(&self, batch_count: usize) -> bool {
+    /// Returns whether a whole batch waits, or a write has waited for over `MAX_NORMAL_WAIT`.
+    pub fn is_delayed(&self, now: Instant) -> bool {
+        let is_late = |write: &QueuedWrite| now - write.submission_time > MAX_NORMAL_WAIT;
+        self.fills_batches(1) || self.writes.front().is_some_and(is_late)
+    }
+
+    fn fills_batches(&self, batch_count: usize) -> bool {
         let size = Size {
             write_count: self.writes.len(),
             byte_count: self.byte_count,
@@ -145,6 +155,7 @@ impl Backlog {
         self.writes.push_back(QueuedWrite {
             transaction: Arc::new(transaction),
             reply_sender,
+            submission_time: Instant::now(),
             byte_count,
             search_start_count: None,
             hints: (!needs_search).then(NeighborHints::default),
@@ -277,6 +288,23 @@ pub(super) mod tests {
         }
         assert!(backlog.is_full());
         assert_eq!(backlog.take_batch(0).transactions.len(), 2);
+    }
+
+    #[test]
+    fn report_a_delay_for_one_late_write_or_a_whole_batch() {
+        let (mut backlog, start_time) = (Backlog::default(), Instant::now());
+        let push_deletes = |backlog: &mut Backlog, count| {
+            (0..count)
+                .for_each(|n| backlog.push_write(create_delete(n), 1, oneshot::channel().0, false));
+        };
+        push_deletes(&mut backlog, 1);
+        let late_time = Instant::now() + 2 * MAX_NORMAL_WAIT;
+        assert!(!backlog.is_delayed(start_time + MAX_NORMAL_WAIT));
+        assert!(backlog.is_delayed(late_time));
+        backlog.take_batch(0);
+        assert!(!backlog.is_delayed(late_time));
+        push_deletes(&mut backlog, MAX_BATCH_TRANSACTION_COUNT);
+        assert!(backlog.is_delayed(start_time));
     }
 
     #[test]

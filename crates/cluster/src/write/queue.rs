@@ -9,7 +9,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::{Notify, oneshot};
 use vecgraft_model::{CommandError, LogIndex, Transaction};
 use vecgraft_store::{Maintenance, NeighborHints};
@@ -118,8 +118,8 @@ impl WriteQueue {
         self.last_skipped_index.load(Ordering::Acquire)
     }
 
-    pub fn has_full_batch(&self) -> bool {
-        self.pending.lock().backlog.fills_batches(1)
+    pub fn is_delayed(&self) -> bool {
+        self.pending.lock().backlog.is_delayed(Instant::now())
     }
 
     pub async fn wait_for_capacity(&self) {

@@ -25,6 +25,10 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the number of links that one large batch can stall.
 const MAX_STALLED_LINK_COUNT: usize = 8;
+/// The cost of a busy voter once a node has lacked the position, which only that voter may have. It exceeds the queue
+/// of a saturated replica, because the voter's answer raises the connection's position, and so attracts its next read.
+/// In an overload the whole cost applies.
+const MAX_RETRY_VOTER_COST: Duration = Duration::from_millis(100);
 /// A batch whose last attempt begins later, or that is withdrawn later, has waited for data.
 pub const DATA_WAIT_THRESHOLD: Duration = Duration::from_millis(250);
 
@@ -158,19 +162,15 @@ impl LinkPool {
         loop {
             let now = Instant::now();
             let get_cost = |estimator: &CostEstimator| {
-                let behind_cost = policy.behind_cost
-                    * u32::from(estimator.may_lack_position(min_position))
-                    * (1 + u32::from(lagging_node == Some(estimator.target.identity)));
-                // Once a node has lacked the position, a busy voter may be the only one that has it. But its answer
-                // raises the connection's position again, so in an overload it would keep those reads.
-                let avoids_voter = policy.behind_cost.is_zero() || batch.is_sender_overloaded;
-                let voter_cost = estimator.get_busy_voter_cost() * u32::from(avoids_voter);
-                let added_cost = behind_cost + get_holder_cost(estimator, now) + voter_cost;
-                (estimator.target.has_all_vectors || !policy.needs_all_vectors).then(|| {
-                    estimator
-                        .estimate_cost(min_position, now)
-                        .add_wait(added_cost)
-                })
+                let is_overloaded = batch.is_sender_overloaded;
+                estimate_attempt_cost(
+                    estimator,
+                    min_position,
+                    &policy,
+                    lagging_node,
+                    is_overloaded,
+                    now,
+                )
             };
             batch.routing_wait = now - start_time;
             let remaining_time = (batch.reads[0].timeout).map_or(Duration::MAX, |timeout| {
@@ -235,6 +235,27 @@ impl LinkPool {
     }
 }
 
+/// Returns `None` if the node cannot answer. `lagging_node` is the last one that lacked `min_position`.
+fn estimate_attempt_cost(
+    estimator: &CostEstimator,
+    min_position: Position,
+    policy: &RetryPolicy,
+    lagging_node: Option<NodeIdentity>,
+    is_sender_overloaded: bool,
+    now: Instant,
+) -> Option<ReadCost> {
+    let behind_cost = policy.behind_cost
+        * u32::from(estimator.may_lack_position(min_position))
+        * (1 + u32::from(lagging_node == Some(estimator.target.identity)));
+    let voter_cost = match policy.behind_cost.is_zero() || is_sender_overloaded {
+        true => estimator.get_busy_voter_cost(),
+        false => estimator.get_busy_voter_cost().min(MAX_RETRY_VOTER_COST),
+    };
+    let added_cost = behind_cost + get_holder_cost(estimator, now) + voter_cost;
+    (estimator.target.has_all_vectors || !policy.needs_all_vectors)
+        .then(|| (estimator.estimate_cost(min_position, now)).add_wait(added_cost))
+}
+
 fn get_holder_cost(estimator: &CostEstimator, now: Instant) -> Duration {
     2 * PROHIBITIVE_COST * u32::from(estimator.lacks_holder(now))
 }
@@ -280,5 +301,87 @@ fn poll_attempts(
     match had_running_attempt && !*has_running_attempt {
         true => Poll::Ready(AttemptEvent::AllSilent),
         false => Poll::Pending,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Target;
+    use vecgraft_model::NodeRole::{self, Primary, ReadReplica};
+
+    const MIN_POSITION: Position = Position(9);
+
+    /// Selects between a replica with a queue of 50 ms and an idle primary, after `behind_count` other nodes
+    /// have lacked `MIN_POSITION`.
+    fn select_role(
+        replica_position: Position,
+        primary_thread_count: u32,
+        behind_count: usize,
+        is_sender_overloaded: bool,
+    ) -> NodeRole {
+        let (now, mut elapsed) = (Instant::now(), Duration::ZERO);
+        let mut policy = RetryPolicy::new(MIN_POSITION, Duration::from_millis(20), 0);
+        for _ in 0..behind_count {
+            elapsed += policy.position_timeout;
+            let reply = BatchReply {
+                end: BatchEnd::Behind,
+                ..BatchReply::default()
+            };
+            assert!(policy.handle_reply(reply, elapsed).is_continue());
+        }
+        let replica = Target {
+            role: ReadReplica,
+            thread_count: 8,
+            position: replica_position,
+            queue_delay: Duration::from_millis(50),
+            ..Target::default()
+        };
+        let primary = Target {
+            role: Primary,
+            thread_count: primary_thread_count,
+            ..Target::default()
+        };
+        let costs = [replica, primary].into_iter().filter_map(|target| {
+            let mut estimator = CostEstimator::new(target, now);
+            estimator.record_round_trip(Duration::ZERO, now);
+            let cost = estimate_attempt_cost(
+                &estimator,
+                MIN_POSITION,
+                &policy,
+                None,
+                is_sender_overloaded,
+                now,
+            )?;
+            Some((estimator.target.role, cost))
+        });
+        select_cheapest(costs, &mut rand::rng()).unwrap()
+    }
+
+    #[test]
+    fn prefer_a_saturated_replica_with_the_position_to_a_busy_primary() {
+        for behind_count in 0..4 {
+            assert_eq!(
+                select_role(MIN_POSITION, 0, behind_count, false),
+                ReadReplica
+            );
+            assert_eq!(select_role(MIN_POSITION, 1, behind_count, false), Primary);
+        }
+    }
+
+    #[test]
+    fn wait_for_lagging_replicas_only_in_an_overload_if_the_primary_is_busy() {
+        let select_roles = |is_overloaded| {
+            [0, 2, 4, 8]
+                .map(|behind_count| select_role(Position(8), 0, behind_count, is_overloaded))
+        };
+        assert_eq!(
+            select_roles(false),
+            [ReadReplica, Primary, Primary, Primary]
+        );
+        assert_eq!(
+            select_roles(true),
+            [ReadReplica, ReadReplica, ReadReplica, Primary]
+        );
     }
 }
