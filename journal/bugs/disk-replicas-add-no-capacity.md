@@ -32,3 +32,4 @@ They now have one batch for each eight late requests that run. One for each thre
 **Cost.** 2 MiB for the table of recent requests, and a second round trip for a search that has both popular and other candidates. A kept vector arrives again with its chunk.
 
 **Tests.** `test_keep_the_popular_vectors_of_a_holder_on_disk` in `tests/test_holders.py`; `crates/holder/src/recent_requests.rs`; `crates/disk/src/read_priority.rs`.
+`test_search_on_a_new_replica_without_the_disk_of_its_holder` is the expected failure for new queries.

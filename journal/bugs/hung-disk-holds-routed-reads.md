@@ -13,6 +13,6 @@ Leaving the routes was rejected: a fault of all disks would then also fail the r
 
 **Result.** In the tester's script the longest wait is 1.1 s, and no search fails.
 
-**What remains.** Direct clients of that node still wait, and reads of payloads are not counted.
+**What remains.** Direct clients of that node still wait, and reads of payloads are not counted. If the disks of all holders hang, a replica without vectors tries a read five times, for 10 s each.
 
-**Test.** `report_one_unfinished_read_but_not_overlapping_ones` covers the detection. The rest needs a throttled device, and has no test in the suite.
+**Test.** `report_one_unfinished_read_but_not_overlapping_ones` covers the detection. `tests/routing/test_hung_disk.py` covers the rest, with a preloaded library under which no read of a vector file ends.

@@ -16,3 +16,6 @@ both followers paused for 0.6 to 1 s, that confirmation failed with `NOREPLICAS`
   without any change waits one more round trip, as every write did in 0.3.0.
 
 `test_apply_no_refused_write_behind_a_write_that_changes_nothing` covers it.
+
+That wait remains, and `tests/known_issues/test_unchanged_batch.py` is its expected failure. Planning ahead and answering `TIMEOUT` only when a later batch exists was considered again.
+A planned failover fails such a confirmation too, so routed writes that now wait for the successor would get an unknown outcome.

@@ -8,6 +8,7 @@
 
 **Fix.** Once every current follower has fed a child too slowly, the primary offers what remains of two streams after its followers. More was
 rejected: a primary whose link fits two streams would delay its commits. So replicas still lag if two followers both send slowly.
+A third stream that ends once a follower lags was considered later. But reports do not tell slow followers from replicas that all lag by themselves, as in an overload, and the probe would then delay commits at the peak.
 
 The check also noted that large batches make a growing lag fall now and then, which reset the count of stalled reviews. The count now
 compares with the lag at its start.

@@ -50,7 +50,15 @@ mod tests {
 
     #[tokio::test]
     async fn admit_batches_in_proportion_to_the_late_reads_that_run() {
-        for (late_count, max_read_count, batch_count) in [(1, 32, 1), (100, 32, 4)] {
+        let cases = [
+            (1, 32, 1),
+            (15, 32, 1),
+            (16, 32, 2),
+            (24, 32, 3),
+            (100, 32, 4),
+            (100, 4, 1),
+        ];
+        for (late_count, max_read_count, batch_count) in cases {
             let acquire_priority = |_| ReadPriority::acquire_priority(max_read_count);
             let priorities = Vec::from_iter((0..late_count).map(acquire_priority));
             let mut turns = Vec::new();

@@ -198,8 +198,31 @@ fn stop_refusing_less_often_only_while_an_overload_is_severe_and_clients_leave()
         states.windows(2).filter(|pair| pair[0] && !pair[1]).count()
     };
     assert_eq!(
-        [(10, 0), (200, 0), (10, 50), (200, 50)].map(count_pauses),
-        [13, 13, 14, 4]
+        [(10, 0), (200, 0), (200, 15), (10, 50), (200, 50)].map(count_pauses),
+        [13, 13, 13, 14, 4]
+    );
+}
+
+#[test]
+fn refuse_for_2_to_8_seconds_while_clients_leave_and_then_for_2_again() {
+    let mut detector = OverloadDetector::default();
+    let count_refusing_samples = |leaving_client_count| {
+        let mut add_sample = |search_count| {
+            detector.add_sample(BacklogSample {
+                search_count,
+                max_wait: Duration::from_millis(250),
+                answered_count: 100,
+                refused_count: 200,
+                leaving_client_count: leaving_client_count * u64::from(search_count == 200),
+                ..BacklogSample::default()
+            })
+        };
+        assert!((1..10).any(|step| add_sample(200 * step)));
+        1 + (0..1000).take_while(|_| add_sample(0)).count()
+    };
+    assert_eq!(
+        [50, 50, 50, 50, 0, 50, 50].map(count_refusing_samples),
+        [20, 40, 80, 80, 20, 20, 40]
     );
 }
 
