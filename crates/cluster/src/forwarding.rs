@@ -2,7 +2,8 @@
 
 use crate::Node;
 use std::sync::Arc;
-use vecgraft_model::{Lineage, Position};
+use vecgraft_lifecycle::State;
+use vecgraft_model::{Lineage, NodeAddress, Position};
 use vecgraft_transport::Transport;
 
 impl Node {
@@ -25,6 +26,22 @@ impl Node {
         history.map_or_else(Default::default, |(lineage, position)| {
             (lineage.clone(), position)
         })
+    }
+
+    /// Returns whether [`Self::copy_history`] can lack committed entries of the data directory.
+    pub fn is_loading_history(&self) -> bool {
+        let lifecycle = self.context.local.get_lifecycle();
+        match lifecycle.state {
+            State::Restoring | State::ReplayingLog => true,
+            State::Redoing { .. } => {
+                lifecycle.progress.cursor.log_index < self.context.log.get_bounds().commit_index
+            }
+            _ => false,
+        }
+    }
+
+    pub fn list_voters(&self) -> Vec<NodeAddress> {
+        self.context.list_voters()
     }
 
     /// Returns whether this node accepts writes in the leadership `nonce`.

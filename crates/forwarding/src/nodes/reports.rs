@@ -8,7 +8,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
-use vecgraft_model::{HistoryPoint, HistoryRelation, Lineage, NodeStatus, Position, ServingState};
+use vecgraft_model::{
+    HistoryPoint, HistoryRelation, Lineage, NodeAddress, NodeStatus, Position, ServingState,
+};
 use vecgraft_transport::{PeerConnection, Transport, TransportError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,6 +40,12 @@ pub struct NodeReport {
     pub utilization: f32,
     #[n(7)]
     pub queue_delay: Duration,
+    /// The voters that the node knows, reachable or not. `None` from 0.4.0.
+    #[n(8)]
+    pub voter_addresses: Option<Vec<NodeAddress>>,
+    /// `lineage` is empty or only the start of the history in its data directory. `None` from 0.4.0.
+    #[n(9)]
+    pub is_loading_history: Option<bool>,
 }
 
 impl NodeReport {
@@ -234,6 +242,8 @@ mod tests {
                 thread_count: 5,
                 utilization: 0.5,
                 queue_delay: Duration::from_millis(6),
+                voter_addresses: None,
+                is_loading_history: None,
             },
             repeats_lineage: false,
             nodes: Vec::new(),

@@ -77,6 +77,31 @@ fn has_diverged(first: &NodeReport, second: &NodeReport) -> bool {
         })
 }
 
+/// Returns whether two nodes know no common voter. An old disk returns at the address of a voter of
+/// its cluster, and a copy runs at other addresses.
+fn has_disjoint_voters(first: &NodeReport, second: &NodeReport) -> bool {
+    match (&first.voter_addresses, &second.voter_addresses) {
+        (Some(first), Some(second)) if !first.is_empty() && !second.is_empty() => {
+            !first.iter().any(|address| second.contains(address))
+        }
+        _ => false,
+    }
+}
+
+/// Returns whether two nodes have diverged histories, and nothing shows either to be of an old disk.
+fn is_tied(first: &NodeReport, second: &NodeReport) -> bool {
+    let is_serving_voter = |report: &NodeReport| {
+        report.status.is_voter() && report.status.state == ServingState::Serving
+    };
+    let get_rank = |own: &NodeReport, other: &NodeReport| {
+        let end = (own.lineage).find_end_of_shared_leadership(own.position, &other.lineage);
+        (end, own.status.is_durable)
+    };
+    ((is_serving_voter(first) && is_serving_voter(second)) || has_disjoint_voters(first, second))
+        && has_diverged(first, second)
+        && get_rank(first, second) == get_rank(second, first)
+}
+
 #[derive(Default)]
 struct NodeEntry {
     /// The last report or failure. `None` until the first poll has ended.
@@ -99,7 +124,7 @@ pub struct ClusterView {
     /// The leaderships that the router has taken for those of old disks.
     old_disk_nonces: BTreeSet<u64>,
     abandoned_positions: Vec<Range<Position>>,
-    /// Voters of two diverged histories. While they are tied, no history is selected.
+    /// Nodes of two diverged histories. While they are tied, no history is selected.
     tied_addresses: Option<[NodeAddress; 2]>,
     list_time: Option<Instant>,
 }
@@ -240,7 +265,7 @@ impl ClusterView {
             && self.list_clusters().len() == 1;
         if is_first_selection {
             self.tied_addresses = self.tied_addresses.take().or_else(|| self.find_tie());
-            is_first_selection = self.tied_addresses.is_none();
+            is_first_selection = self.tied_addresses.is_none() && !self.has_loading_copy();
         }
         if is_first_selection {
             // The only node with data can have failed since its report.
@@ -260,25 +285,30 @@ impl ClusterView {
         }
     }
 
-    /// Returns two serving voters whose histories have diverged, while nothing shows either to be of an old disk.
+    /// Returns whether a voter that has yet to show its history can be of another cluster or copy than
+    /// a node with data.
+    fn has_loading_copy(&self) -> bool {
+        self.iterate_reports().any(|(_, own)| {
+            own.status.is_voter()
+                && own.is_loading_history == Some(true)
+                && self.iterate_reports().any(|(_, other)| {
+                    other.lineage.get_cluster_id().is_some() && has_disjoint_voters(own, other)
+                })
+        })
+    }
+
+    /// Prefers voters, because a fence ends the tie and reaches only them.
     fn find_tie(&self) -> Option<[NodeAddress; 2]> {
-        let voters = Vec::from_iter(self.iterate_reports().filter(|(_, report)| {
-            report.status.is_voter() && report.status.state == ServingState::Serving
-        }));
-        let get_rank = |own: &NodeReport, other: &NodeReport| {
-            let end = (own.lineage).find_end_of_shared_leadership(own.position, &other.lineage);
-            (end, own.status.is_durable)
-        };
-        voters.iter().find_map(|&(address, own)| {
-            let (other_address, _) = voters.iter().find(|(_, other)| {
-                has_diverged(own, other) && get_rank(own, other) == get_rank(other, own)
-            })?;
+        let mut reports = Vec::from_iter(self.iterate_reports());
+        reports.sort_by_key(|(_, report)| !report.status.is_voter());
+        reports.iter().find_map(|&(address, own)| {
+            let (other_address, _) = reports.iter().find(|(_, other)| is_tied(own, other))?;
             Some([address.clone(), (*other_address).clone()])
         })
     }
 
-    /// Selects the history of one tied voter once the other is fenced or follows it. A failure or a restart
-    /// does not show which copy was meant.
+    /// Selects the history of one tied node once the other is fenced, follows it or is superseded by its
+    /// force. A failure or a restart does not show which copy was meant.
     fn resolve_tie(&mut self) {
         let find_report = |address| self.nodes.get(address)?.result.as_ref()?.as_ref().ok();
         let Some([Some(first), Some(second)]) =
@@ -286,11 +316,19 @@ impl ClusterView {
         else {
             return;
         };
+        let is_superseded = |own: &NodeReport, other: &NodeReport| {
+            let relation = own.lineage.compare_history(own.position, &other.lineage);
+            matches!(relation, HistoryRelation::Superseded { .. })
+        };
         let has_prevailed = |[own, other]: &[&NodeReport; 2]| {
-            let is_fenced = !other.status.is_voter() && other.status.state != ServingState::Serving;
-            own.status.is_voter()
-                && own.status.state == ServingState::Serving
-                && (is_fenced || other.is_serving_history(&own.lineage))
+            // A read replica that has restarted differs from a fenced voter only in its voters.
+            let is_fenced = !other.status.is_voter()
+                && other.status.state != ServingState::Serving
+                && !has_disjoint_voters(own, other);
+            own.status.state == ServingState::Serving
+                && ((is_fenced && own.status.is_voter())
+                    || other.is_serving_history(&own.lineage)
+                    || (is_superseded(other, own) && !is_superseded(own, other)))
         };
         if let Some([own, other]) = [[first, second], [second, first]]
             .into_iter()

@@ -357,6 +357,97 @@ fn use_neither_of_two_copies_of_a_cluster_at_the_start() {
     assert_eq!(format_routes(&view), "a:a");
 }
 
+/// Returns the report of a node whose history continues position 40 with `nonce`.
+fn create_copy_report(
+    address: &str,
+    (role, state): (NodeRole, ServingState),
+    nonce: u64,
+    voter_address: &str,
+) -> NodeReport {
+    let mut report = create_report(address, role, &[FIRST, (nonce, 40, false)], 90);
+    (report.status.state, report.status.is_durable) = (state, true);
+    report.voter_addresses = Some(vec![voter_address.into()]);
+    report
+}
+
+const PRIMARY: (NodeRole, ServingState) = (NodeRole::Primary, ServingState::Serving);
+const LOADING_VOTER: (NodeRole, ServingState) = (NodeRole::Voter, ServingState::Syncing);
+const REPLICA: (NodeRole, ServingState) = (NodeRole::ReadReplica, ServingState::Serving);
+const WAITING_REPLICA: (NodeRole, ServingState) = (NodeRole::ReadReplica, ServingState::CatchingUp);
+
+#[test]
+fn use_neither_of_two_copies_in_any_state_of_their_nodes() {
+    let kinds = [PRIMARY, LOADING_VOTER, REPLICA, WAITING_REPLICA];
+    let kind_pairs = Vec::from_iter(
+        kinds
+            .iter()
+            .flat_map(|&own| kinds.map(|other| (own, other))),
+    );
+    for &first_kinds in &kind_pairs {
+        let mut view = create_view();
+        for &(own_kind, other_kind) in [first_kinds].iter().chain(&kind_pairs) {
+            let own = create_copy_report("a", own_kind, 2, "a");
+            record_reports(
+                &mut view,
+                &[own, create_copy_report("b", other_kind, 3, "b")],
+            );
+            assert_eq!(format_routes(&view), ":", "{first_kinds:?}");
+            assert!(view.describe_problem().unwrap().contains("diverged copies"));
+        }
+    }
+}
+
+#[test]
+fn use_a_cluster_beside_the_old_disk_of_one_of_its_voters() {
+    for old_disk_kind in [LOADING_VOTER, WAITING_REPLICA] {
+        let mut view = create_view();
+        let old_disk = create_copy_report("a", old_disk_kind, 2, "a");
+        record_reports(
+            &mut view,
+            &[old_disk, create_copy_report("b", PRIMARY, 3, "a")],
+        );
+        assert_eq!(format_routes(&view), "b:b");
+    }
+}
+
+#[test]
+fn wait_only_for_the_history_of_a_loading_voter_with_other_voters() {
+    let primary = create_copy_report("b", PRIMARY, 3, "b");
+    for (voter_address, expected) in [("a", ":"), ("b", "b:b")] {
+        for loaded_history in [&[][..], &[FIRST]] {
+            let mut view = create_view();
+            let mut voter = create_copy_report("a", LOADING_VOTER, 3, voter_address);
+            let loading_voter = NodeReport {
+                lineage: create_report("a", NodeRole::Voter, loaded_history, 1).lineage,
+                position: Position(1),
+                is_loading_history: Some(true),
+                ..voter.clone()
+            };
+            record_reports(&mut view, &[loading_voter, primary.clone()]);
+            assert_eq!(format_routes(&view), expected);
+            voter.is_loading_history = Some(false);
+            record_reports(&mut view, &[voter, primary.clone()]);
+            assert_eq!(format_routes(&view), "b:b");
+        }
+    }
+}
+
+#[test]
+fn end_a_tie_by_a_fence_or_a_force() {
+    let history = [FIRST, (3, 40, false), (4, 90, true)];
+    let forced = create_report("b", NodeRole::Primary, &history, 1 << 21);
+    let own = create_copy_report("a", REPLICA, 2, "a");
+    let fenced = create_copy_report("a", WAITING_REPLICA, 2, "b");
+    let primary = create_copy_report("b", PRIMARY, 3, "b");
+    for reports in [[own.clone(), forced], [fenced, primary.clone()]] {
+        let mut view = create_view();
+        record_reports(&mut view, &[own.clone(), primary.clone()]);
+        assert_eq!(format_routes(&view), ":");
+        record_reports(&mut view, &reports);
+        assert_eq!(format_routes(&view), "b:b");
+    }
+}
+
 #[test]
 fn use_no_cut_off_replica_beside_a_primary() {
     let mut view = create_view();

@@ -60,8 +60,10 @@ async fn serve_link(
 
 impl ReportHost for Server {
     fn create_report(&self) -> NodeReport {
-        // In this order, a node that reports itself as the primary has its leadership in `lineage`.
+        // In this order, a node that reports itself as the primary has its leadership in `lineage`,
+        // and one that reports the end of its load has its whole history there.
         let status = self.node.get_status();
+        let is_loading_history = self.node.is_loading_history();
         let (lineage, position) = self.node.copy_history();
         let max_lag_ms = self.settings.ready_max_lag_ms.unwrap_or(u64::MAX);
         NodeReport {
@@ -72,6 +74,8 @@ impl ReportHost for Server {
             thread_count: self.forwarding.spare_loop_count.load(Relaxed) as u32,
             utilization: self.admission.get_load().utilization,
             queue_delay: self.estimate_link_delay(0),
+            voter_addresses: Some(self.node.list_voters()),
+            is_loading_history: Some(is_loading_history),
             status,
         }
     }
