@@ -21,8 +21,8 @@ pub use nodes::{
 };
 pub use positions::{AbandonedPositions, ConnectionPositions};
 pub use reads::{
-    BatchEnd, BatchReply, DATA_WAIT_THRESHOLD, ForwardedRead, LinkPool, ReadBatch, ReadHost,
-    ReadLink, ReplySender, get_role_cost, serve_reads,
+    BatchEnd, BatchReply, DATA_WAIT_THRESHOLD, ForwardedRead, LinkPool, MIN_LARGE_REPLY_BYTES,
+    ReadBatch, ReadHost, ReadLink, ReplySender, get_role_cost, serve_reads,
 };
 pub use request::{EncodedRequest, EncodedResult, RequestOutcome};
 pub use writes::{

@@ -71,6 +71,15 @@ impl ReplyShape {
         (slots.first()).filter(|slot| matches!(slot, ReplySlot::Guard { .. }))
     }
 
+    pub fn is_plain(&self) -> bool {
+        matches!(
+            self,
+            Self::Single {
+                reports_position: false
+            }
+        )
+    }
+
     /// Returns the error that would be the whole reply.
     pub fn find_bare_error<'a>(
         &self,

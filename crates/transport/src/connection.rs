@@ -48,6 +48,20 @@ pub struct Framed<Stream> {
     pub(crate) outdated_peer: Option<Arc<OutdatedPeer>>,
 }
 
+/// A message with its header, whose checksum has not been compared.
+pub struct Frame(BytesMut);
+
+impl Frame {
+    pub fn decode_message<Message: DecodeMessage>(self) -> Result<Message, TransportError> {
+        let (header, body) = self.0.split_at(HEADER_BYTES);
+        let (expected, actual) = ((&header[4..]).get_u32_le(), crc_fast::crc32_iscsi(body));
+        if actual != expected {
+            return Err(TransportError::ChecksumMismatch { expected, actual });
+        }
+        Message::decode_message(body)
+    }
+}
+
 impl<Stream> Framed<Stream> {
     pub(crate) fn new(stream: Stream) -> Self {
         Self {
@@ -175,18 +189,28 @@ impl<Stream: AsyncRead + Unpin> Framed<Stream> {
 
     /// Reads one message. Dropping the future early loses no bytes.
     pub async fn receive<Message: DecodeMessage>(&mut self) -> Result<Message, TransportError> {
-        self.fill_input(HEADER_BYTES).await?;
-        let mut header = &self.input[..];
-        let (body_bytes, expected) = (header.get_u32_le() as usize, header.get_u32_le());
+        let body_bytes = self.wait_for_header().await?;
         check_message_size(body_bytes)?;
         self.fill_input(HEADER_BYTES + body_bytes).await?;
-        let frame = self.input.split_to(HEADER_BYTES + body_bytes);
-        let body = &frame[HEADER_BYTES..];
-        let actual = crc_fast::crc32_iscsi(body);
-        if actual != expected {
-            return Err(TransportError::ChecksumMismatch { expected, actual });
+        Frame(self.input.split_to(HEADER_BYTES + body_bytes)).decode_message()
+    }
+
+    /// Reads one large message without decoding it, and lets the other tasks of the thread run meanwhile.
+    pub async fn receive_frame(&mut self) -> Result<Frame, TransportError> {
+        const STEP_BYTES: usize = 1 << 20;
+        let body_bytes = self.wait_for_header().await?;
+        check_message_size(body_bytes)?;
+        let frame_bytes = HEADER_BYTES + body_bytes;
+        (self.input).reserve(frame_bytes.saturating_sub(self.input.len()) + MIN_READ_BYTES);
+        while self.input.len() < frame_bytes {
+            (self.fill_input(frame_bytes.min(self.input.len() + STEP_BYTES))).await?;
+            tokio::task::yield_now().await;
         }
-        Message::decode_message(body)
+        // The frame owns its allocation alone, so the thread that decodes it also frees it.
+        let rest = BytesMut::from(&self.input[frame_bytes..]);
+        let mut frame = std::mem::replace(&mut self.input, rest);
+        frame.truncate(frame_bytes);
+        Ok(Frame(frame))
     }
 
     /// Like [`Self::receive`], but fails once no byte has arrived for `idle_timeout`. A large
@@ -276,6 +300,20 @@ mod tests {
         reader.read_exact(&mut bulk).await.unwrap();
         assert_eq!(&bulk, b"bulk");
         assert_eq!(reader.receive::<String>().await.unwrap(), "second");
+    }
+
+    #[tokio::test]
+    async fn keep_the_input_that_follows_a_frame() {
+        let messages = ["x".repeat(3 << 20), "small".into(), "last".into()];
+        let mut bytes = Vec::new();
+        for message in &messages {
+            bytes.extend(encode_message(message).await);
+        }
+        let mut reader = Framed::new(&bytes[..]);
+        for expected in messages {
+            let frame = reader.receive_frame().await.unwrap();
+            assert!(frame.decode_message::<String>().unwrap() == expected);
+        }
     }
 
     #[tokio::test]

@@ -20,7 +20,7 @@ mod versions;
 pub use attachment::HasAttachments;
 pub use cluster_name::{check_cluster_name, parse_cluster_name};
 pub use connection::{
-    BorrowedReader, BorrowedWriter, Framed, PeerConnection, PeerReader, PeerWriter,
+    BorrowedReader, BorrowedWriter, Frame, Framed, PeerConnection, PeerReader, PeerWriter,
 };
 pub use distant_peers::MAX_ROUND_TRIP;
 pub use error::{TransportError, describe_cluster_name};

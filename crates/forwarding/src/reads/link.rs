@@ -2,7 +2,8 @@
 //! a batch crosses no thread, and the batches of one turn of the loop share one frame.
 
 use super::messages::{
-    BatchEnd, BatchId, BatchReply, HEARTBEAT_INTERVAL, MAX_FRAME_BYTES, ReadBatch, ReadMessage,
+    BatchEnd, BatchId, BatchReply, HEARTBEAT_INTERVAL, MAX_FRAME_BYTES, MIN_LARGE_REPLY_BYTES,
+    ReadBatch, ReadMessage,
 };
 use super::selection::{CostEstimator, SentBatch};
 use super::silence::SilenceDetector;
@@ -15,6 +16,7 @@ use std::future::poll_fn;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -41,6 +43,8 @@ struct SharedState {
     message_added: Notify,
     became_active: Notify,
     has_connected: Notify,
+    /// Its blocking threads decode large frames.
+    blocking_runtime: Handle,
 }
 
 struct LinkState {
@@ -49,6 +53,8 @@ struct LinkState {
     silence: Option<SilenceDetector>,
     /// Of the connection.
     version: ClusterVersion,
+    /// The link reads nothing meanwhile, which is no silence of its node.
+    is_decoding: bool,
     last_batch_id: BatchId,
     outbox: Vec<ReadMessage>,
     pending_batches: HashMap<BatchId, (SentBatch, Waker)>,
@@ -77,12 +83,17 @@ pub(super) enum AttemptState {
 
 impl ReadLink {
     /// Connects on the calling runtime, and again after each failure.
-    pub(super) fn start(transport: Arc<Transport>, target: Target) -> Arc<Self> {
+    pub(super) fn start(
+        transport: Arc<Transport>,
+        blocking_runtime: Handle,
+        target: Target,
+    ) -> Arc<Self> {
         let shared = Arc::new(SharedState {
             state: Mutex::new(LinkState {
                 estimator: CostEstimator::new(target.clone(), Instant::now()),
                 silence: None,
                 version: ClusterVersion::OLDEST,
+                is_decoding: false,
                 last_batch_id: 0,
                 outbox: Vec::new(),
                 pending_batches: HashMap::new(),
@@ -91,6 +102,7 @@ impl ReadLink {
             message_added: Notify::new(),
             became_active: Notify::new(),
             has_connected: Notify::new(),
+            blocking_runtime,
         });
         let identity = target.identity;
         let task = tokio::spawn(shared.clone().keep_connected(transport.clone(), target));
@@ -107,7 +119,11 @@ impl ReadLink {
     pub(super) async fn select_bulk_link(self: Arc<Self>) -> Arc<Self> {
         let link = self.bulk_link.get_or_init(|| {
             let target = self.shared.state.lock().estimator.target.clone();
-            Self::start(self.transport.clone(), target)
+            Self::start(
+                self.transport.clone(),
+                self.shared.blocking_runtime.clone(),
+                target,
+            )
         });
         let has_connected = link.shared.has_connected.notified();
         if !link.is_connected() {
@@ -260,7 +276,7 @@ impl SharedState {
 
     fn fail_batches(&self) {
         let state = &mut *self.state.lock();
-        state.silence = None;
+        (state.silence, state.is_decoding) = (None, false);
         state.outbox.clear();
         for (_, (sent, waker)) in state.pending_batches.drain() {
             (state.estimator).finish_batch(sent, 0, Duration::ZERO, Instant::now());
@@ -290,7 +306,18 @@ impl SharedState {
     ) -> Result<Infallible, TransportError> {
         let mut unyielded_bytes = 0;
         loop {
-            let Packed::<Vec<(BatchId, BatchReply)>>(replies) = reader.receive().await?;
+            let Packed::<Vec<(BatchId, BatchReply)>>(replies) =
+                match reader.wait_for_header().await? {
+                    ..MIN_LARGE_REPLY_BYTES => reader.receive().await?,
+                    _ => {
+                        let frame = reader.receive_frame().await?;
+                        self.state.lock().is_decoding = true;
+                        let job = (self.blocking_runtime).spawn_blocking(|| frame.decode_message());
+                        let result = job.await.map_err(|_| TransportError::Closed)?;
+                        self.state.lock().is_decoding = false;
+                        result?
+                    }
+                };
             reader.shrink_buffers();
             unyielded_bytes += replies
                 .iter()
@@ -350,7 +377,10 @@ impl SharedState {
             let silence = state.silence.as_mut().expect("the link is connected");
             let was_silent = silence.is_silent();
             // A loop with many ready sockets can take several ticks to get to this one.
-            match progress.get_read_count() > read_count || control.has_unread_input() {
+            match state.is_decoding
+                || progress.get_read_count() > read_count
+                || control.has_unread_input()
+            {
                 true => silence.record_input(),
                 false => silence.record_idle_tick(),
             }

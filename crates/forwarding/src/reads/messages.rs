@@ -13,6 +13,9 @@ pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 /// the next frame only after its connections have taken those of a large one.
 pub(super) const MAX_FRAME_BYTES: usize = 1 << 20;
 
+/// A reply of this size is copied on another thread, because that would block an event loop for milliseconds.
+pub const MIN_LARGE_REPLY_BYTES: usize = 4 << 20;
+
 pub(super) type BatchId = u64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

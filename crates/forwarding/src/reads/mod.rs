@@ -14,7 +14,7 @@ mod silence;
 mod wire_tests;
 
 pub use link::ReadLink;
-pub use messages::{BatchEnd, BatchReply, ForwardedRead, ReadBatch};
+pub use messages::{BatchEnd, BatchReply, ForwardedRead, MIN_LARGE_REPLY_BYTES, ReadBatch};
 pub use pool::{DATA_WAIT_THRESHOLD, LinkPool};
 pub use selection::get_role_cost;
 pub use server::{ReadHost, ReplySender, serve_reads};

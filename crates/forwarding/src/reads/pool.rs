@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use vecgraft_model::{CommandError, Position};
@@ -53,17 +54,18 @@ impl LinkPool {
     pub async fn follow_routes(
         &self,
         transport: Arc<Transport>,
+        blocking_runtime: Handle,
         mut routes: watch::Receiver<Routes>,
     ) {
         loop {
-            self.set_targets(&transport, &routes.borrow_and_update());
+            self.set_targets(&transport, &blocking_runtime, &routes.borrow_and_update());
             if routes.changed().await.is_err() {
                 return;
             }
         }
     }
 
-    fn set_targets(&self, transport: &Arc<Transport>, routes: &Routes) {
+    fn set_targets(&self, transport: &Arc<Transport>, blocking_runtime: &Handle, routes: &Routes) {
         self.has_silent_node.store(routes.has_silent_node, Relaxed);
         (self.abandoned_positions.lock()).clone_from(&routes.abandoned_positions);
         let mut links = self.links.lock();
@@ -72,7 +74,9 @@ impl LinkPool {
         links.extend(routes.read_targets.iter().map(|target| {
             (old_links.remove(&target.identity))
                 .inspect(|link| link.update_target(target))
-                .unwrap_or_else(|| ReadLink::start(transport.clone(), target.clone()))
+                .unwrap_or_else(|| {
+                    ReadLink::start(transport.clone(), blocking_runtime.clone(), target.clone())
+                })
         }));
     }
 

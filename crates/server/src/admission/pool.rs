@@ -156,6 +156,10 @@ impl ReadPool {
         (result.await?).map_err(|_| CommandError::Loading("the node is shutting down".into()))
     }
 
+    pub fn get_runtime(&self) -> &Handle {
+        &self.runtime
+    }
+
     fn has_recent_loop_turn(&self, now: Instant) -> bool {
         let (turn_count, mut last_turn) = (
             self.admission.count_loop_turns(),

@@ -22,6 +22,14 @@ impl OutputBuffer {
         &mut self.last_chunk
     }
 
+    /// Appends a large reply without copying it.
+    pub fn push_chunk(&mut self, chunk: Vec<u8>) {
+        if !self.last_chunk.is_empty() {
+            self.seal_last_chunk();
+        }
+        self.last_chunk = chunk;
+    }
+
     /// Returns the next bytes to send. They are empty only if the buffer is.
     pub fn get_unsent_bytes(&self) -> &[u8] {
         &self.full_chunks.front().unwrap_or(&self.last_chunk)[self.sent_bytes..]
@@ -58,11 +66,15 @@ impl OutputBuffer {
 
     fn seal_full_chunk(&mut self) {
         if self.last_chunk.len() >= FULL_CHUNK_BYTES {
-            let mut chunk = std::mem::take(&mut self.last_chunk);
-            chunk.shrink_to_fit();
-            self.full_chunk_bytes += chunk.capacity();
-            self.full_chunks.push_back(chunk);
+            self.seal_last_chunk();
         }
+    }
+
+    fn seal_last_chunk(&mut self) {
+        let mut chunk = std::mem::take(&mut self.last_chunk);
+        chunk.shrink_to_fit();
+        self.full_chunk_bytes += chunk.capacity();
+        self.full_chunks.push_back(chunk);
     }
 }
 
@@ -83,6 +95,10 @@ mod tests {
             expected.extend(vec![value; length]);
             buffer.get_last_chunk().extend(vec![value; length]);
             send_bytes(&mut buffer, 9);
+        }
+        for value in [8, 9] {
+            expected.extend(vec![value; 100_000]);
+            buffer.push_chunk(vec![value; 100_000]);
         }
         assert!(buffer.get_memory_bytes() >= expected.len() - 100);
         while !buffer.get_unsent_bytes().is_empty() {

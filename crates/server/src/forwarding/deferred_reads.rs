@@ -59,6 +59,11 @@ impl DeferredReads {
         self.reads[0].request.forwarding_wait += duration;
     }
 
+    /// Leaves the first read with the plain shape. The caller applies the former one to its result.
+    pub fn take_first_shape(&mut self) -> ReplyShape {
+        std::mem::take(&mut self.reads[0].request.shape)
+    }
+
     pub fn pop_read(&mut self) -> Option<ReadRequest> {
         self.reads.pop_front().map(|read| read.request)
     }

@@ -89,7 +89,12 @@ impl ReportHost for Server {
 pub async fn maintain_peers(server: Arc<Server>) {
     let (forwarding, transport) = (&server.forwarding, server.node.get_transport());
     let mut watcher = PeerWatcher::new(transport.clone());
-    forwarding.follow_routes(&server.event_loops, transport, &watcher.watch_routes());
+    forwarding.follow_routes(
+        &server.event_loops,
+        transport,
+        &server.read_pool,
+        &watcher.watch_routes(),
+    );
     let mut busy_time = None;
     loop {
         tokio::time::sleep(PEER_UPDATE_INTERVAL).await;

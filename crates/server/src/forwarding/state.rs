@@ -1,5 +1,6 @@
 //! The links and counters of a process.
 
+use crate::admission::ReadPool;
 use crate::event_loop::EventLoop;
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -12,6 +13,8 @@ use vecgraft_transport::Transport;
 #[derive(Default)]
 pub struct LoopForwarding {
     pub links: LinkPool,
+    /// Held while a large reply exists twice, which its reservation does not cover.
+    pub reply_copy_lock: tokio::sync::Mutex<()>,
     /// The loop has been busy enough to forward since the last update of the peers.
     pub(super) needs_peers: AtomicBool,
     pub(super) forwarded_search_count: AtomicU64,
@@ -62,12 +65,18 @@ impl Forwarding {
         &self,
         event_loops: &[EventLoop],
         transport: &Arc<Transport>,
+        read_pool: &ReadPool,
         routes: &watch::Receiver<Routes>,
     ) {
         for (event_loop, state) in event_loops.iter().zip(&self.event_loops) {
             let (state, transport, routes) = (state.clone(), transport.clone(), routes.clone());
-            (event_loop.runtime)
-                .spawn(async move { state.links.follow_routes(transport, routes).await });
+            let pool_runtime = read_pool.get_runtime().clone();
+            (event_loop.runtime).spawn(async move {
+                state
+                    .links
+                    .follow_routes(transport, pool_runtime, routes)
+                    .await
+            });
         }
     }
 }

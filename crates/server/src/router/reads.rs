@@ -4,7 +4,9 @@
 
 use super::state::Router;
 use crate::admission::Ticket;
-use crate::forwarding::{BATCH_REPLY_BYTES, DeferredReads, POSITION_TIMEOUT, encode_request};
+use crate::forwarding::{
+    BATCH_REPLY_BYTES, DeferredReads, POSITION_TIMEOUT, decode_result, encode_request,
+};
 use crate::metrics::CommandKind;
 use crate::reply_shape::describe_unfitting_reply;
 use crate::requester::{CloseReason, ReadRequest, Requester, WaitReason};
@@ -15,11 +17,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 use vecgraft_forwarding::{
-    BatchEnd, BatchReply, ConnectionPositions, DATA_WAIT_THRESHOLD, ForwardedRead, ReadBatch,
-    RequestOutcome,
+    BatchEnd, BatchReply, ConnectionPositions, DATA_WAIT_THRESHOLD, EncodedResult, ForwardedRead,
+    MIN_LARGE_REPLY_BYTES, ReadBatch, RequestOutcome,
 };
 use vecgraft_model::{CommandError, Position};
-use vecgraft_protocol::RespVersion;
+use vecgraft_protocol::{ReplyWriter, RespVersion};
 
 /// A reply may exceed its reservation by its size divided by this, because the data change meanwhile.
 const REPLY_GROWTH_DIVISOR: usize = 16;
@@ -101,6 +103,12 @@ impl RoutedReads {
                 self.positions.lock().record_read(result.position);
                 reply.outcomes[0] = Err(error);
             }
+            if let [Ok(result)] = &mut reply.outcomes[..]
+                && is_reserved
+                && result.count_bytes() >= MIN_LARGE_REPLY_BYTES
+            {
+                Box::pin(self.shape_large_result(server, requester, result)).await?;
+            }
             let result = match reply.end {
                 BatchEnd::ReplyTooLarge(byte_count) if reply.outcomes.is_empty() => Err(byte_count),
                 _ => self.write_replies(server, requester, reply.outcomes, start_time, is_reserved),
@@ -117,6 +125,45 @@ impl RoutedReads {
         }
         (server.node).record_position(self.positions.lock().get_position());
         requester.finish_deferred_reply().await
+    }
+
+    /// Replaces the replies of the first read by the bytes for its client, which the connection takes without a copy.
+    async fn shape_large_result(
+        &mut self,
+        server: &Server<Router>,
+        requester: &mut impl Requester,
+        result: &mut EncodedResult,
+    ) -> Result<(), CloseReason> {
+        let (shape, version) = (
+            self.deferred.take_first_shape(),
+            requester.get_resp_version(),
+        );
+        if shape.is_plain() {
+            return Ok(());
+        }
+        let unshaped_result = EncodedResult {
+            position: result.position,
+            replies: std::mem::take(&mut result.replies),
+        };
+        let encode_result = move || {
+            let byte_count = unshaped_result.count_bytes();
+            let mut output = Vec::with_capacity(byte_count + byte_count / REPLY_GROWTH_DIVISOR);
+            let writer = &mut ReplyWriter::new(&mut output, version);
+            shape.write_result(writer, Ok(decode_result(unshaped_result)), false);
+            Bytes::from(output.into_boxed_slice())
+        };
+        let state = &server.forwarding.event_loops[requester.get_loop_index()];
+        let job = async {
+            let _guard = state.reply_copy_lock.lock().await;
+            server
+                .read_pool
+                .get_runtime()
+                .spawn_blocking(encode_result)
+                .await
+        };
+        let output = requester.wait_for(WaitReason::Other, job).await?;
+        (result.replies).push(Ok(output.map_err(|_| CloseReason::CloseRequested)?));
+        Ok(())
     }
 
     fn refuse_first_read(

@@ -54,7 +54,12 @@ pub fn start_router_tasks(server: Arc<Server<Router>>) -> io::Result<()> {
     let Router {
         transport, cluster, ..
     } = &server.node;
-    (server.forwarding).follow_routes(&server.event_loops, transport, &cluster.watch_routes());
+    (server.forwarding).follow_routes(
+        &server.event_loops,
+        transport,
+        &server.read_pool,
+        &cluster.watch_routes(),
+    );
     tokio::spawn(cluster.clone().watch_cluster(transport.clone()));
     tokio::spawn(mark_accept_queue(server.clone()));
     WRITE_RELAY.spawn_task(async move {

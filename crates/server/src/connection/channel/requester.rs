@@ -10,7 +10,8 @@ use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::task::Poll;
 use std::time::Instant;
-use vecgraft_model::{CommandError, Position, SearchResponse, TransactionResult};
+use vecgraft_forwarding::MIN_LARGE_REPLY_BYTES;
+use vecgraft_model::{CommandError, Position, Reply, SearchResponse, TransactionResult};
 use vecgraft_protocol::RespVersion;
 
 impl<B: Backend> Channel<B> {
@@ -18,8 +19,15 @@ impl<B: Backend> Channel<B> {
     pub fn encode_result(
         &mut self,
         shape: &ReplyShape,
-        result: Result<TransactionResult, CommandError>,
+        mut result: Result<TransactionResult, CommandError>,
     ) {
+        if let Ok([Reply::Encoded(bytes)]) = result.as_mut().map(|result| &mut result.replies[..])
+            && bytes.len() >= MIN_LARGE_REPLY_BYTES
+            && shape.is_plain()
+            && self.replies.get_pending_write_count() == 0
+        {
+            return self.replies.output.push_chunk(std::mem::take(bytes).into());
+        }
         let may_resend = shape.find_bare_error(&result).is_some_and(|error| {
             let accepts_writes = B::is_accepting_writes(&self.server);
             self.machine
