@@ -10,6 +10,6 @@ Found by an independent tester (a model), whose part was the operator's tools.
 
 Storing every refused value of an export was rejected: an index with another `DIM` would silently stay empty.
 
-**Cost.** Other readers find such a value in `__other_fields`, and a null in its column. An export of 0.4.0, or a Redis, does not set it apart, so its import still stops and names it.
+**Cost.** Other readers find such a value in `__other_fields`, and a null in its column. An export of 0.4.0, or a Redis, does not set it apart, so its import still stops and names it. The import cannot tell that value from one for an index with another schema, which it must report. `test_export.py` and `test_import_redis.py` each have an expected failure.
 
 **Test.** `test_import_an_export_with_values_that_its_index_refuses` in `tests/interchange/test_export.py`.

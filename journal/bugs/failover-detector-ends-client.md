@@ -15,6 +15,8 @@ Found by an independent check: clients and connectors. 0.2.0 to 0.4.0 have it.
 
 **Cost.** Such a client leaves a paused primary 1.5 s later.
 
-**The same kind.** By its source, Lettuce connects to a Sentinel that was down at its start only after `+sentinel`, or `-sdown` for a Sentinel. Nodes now publish both. Lettuce itself was not run.
+**The same kind.** By its source, Lettuce connects to a Sentinel that was down at its start only after `+sentinel`, or `-sdown` for a Sentinel. Nodes now publish both. Lettuce itself was not run. `tests/clients/test_lettuce_messages.py` subscribes to the channels of its `SentinelTopologyRefresh` (b81790e1b), and applies its filters to the events of real nodes.
+
+**Open.** An independent tester (a model) of the clients showed two more effects of the option at a planned failover. The detector closes the client's connection itself, also between `WATCH` and `EXEC`, so the transaction commits without its watch. And a drain that closes a connection 1.5 s late lets the delayed event interrupt a discovery again. Withholding the event while the former primary runs would avoid both. But an application that subscribes to `+switch-master` through ioredis sends the same command, and so does the pool of Jedis, which moves only on that event. So the manual advises against the option again. `test_keep_the_watch_of_ioredis_with_the_failover_detector` is expected to fail.
 
 **Tests.** `test_follow_a_failover_with_the_failover_detector` in `tests/clients/test_node_clients.py`, and `crates/server/src/sentinel/events.rs`.

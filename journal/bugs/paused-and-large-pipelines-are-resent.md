@@ -31,8 +31,10 @@ A complete pipeline looks like a paused one, so two kinds of client are exempt. 
 3. *A pipeline above the budget.* Its first writes are applied before its size is known. The node must then store the rest, or stop reading, and the client's timeout can be arbitrarily short.
 4. *A commit that outlasts the client's timeout.* The resend has the bytes of a new request.
 
-**What remains by choice.** A pause that ends within the 50 ms after a handover has released its replies, so one of 300 to 350 ms, is taken for a new pipeline. Every client that writes batches in a loop sends exactly then. Without the exemption, each of those would get a batch of errors at every planned failover, in place of a silent and safe resend. `send_a_client_that_has_waited_for_its_replies_to_the_next_primary` has these bytes and times.
+**A pause of 300 to 350 ms** ends within the 50 ms after a handover has released its replies, and was taken for a new pipeline. An independent tester (a model) showed increments that were applied twice. Every client that writes batches in a loop sends exactly then, so any other time of release only moves the window. The exemption now applies only to a pipeline without an unversioned `HINCRBY` or `HINCRBYFLOAT`, before or after a pause. A loop of large batches with increments therefore gets one batch of `NOREPLICAS` at each planned failover. Other writes converge when they are repeated, so a bulk load keeps its silent resend, and such a pause still repeats its writes: `provoke_no_resend_of_other_writes_after_any_pause` is expected to fail.
+
+**A stream with one increment** still fills the budget once. It differs from a pipeline that is sent whole only in that its client reads, and the client's kernel acknowledges megabytes of unread replies. `test_read_a_stream_with_one_increment_within_half_of_the_budget` is expected to fail.
 
 **Cost.** One new pipeline within 5 s of one above 6 KB, across a failover, can get `NOREPLICAS` after 0.9 s, where the client used to resend it silently. A shutdown takes up to 3 s longer within 5 s of such a pipeline. A stalled pipeline, or once a stream of increments, can fill the budget, and be evicted by a large request of another client. With a budget of 256 MB, such a stream ran at under half its rate for 7 s.
 
-**Tests.** Those of pauses and of the budget at the end of `tests/server/test_pipeline_safety.py`, and `crates/server/src/connection/machine/tests`, whose simulation again has three pauses of 0.7 s. `tests/known_issues/test_resent_pipelines.py` has cases 1, 2 and 4.
+**Tests.** Those of pauses and of the budget at the end of `tests/server/test_pipeline_safety.py`, and `crates/server/src/connection/machine/tests`, whose simulation again has three pauses of 0.7 s. `tests/known_issues/test_resent_pipelines.py` has cases 1, 2 and 4. A socket test whose client the machine has paused beyond the documented limit starts again on new nodes, and fails after 20 such attempts.

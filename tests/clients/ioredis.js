@@ -69,6 +69,16 @@ async function runWatch() {
   await client.multi().hset("guarded", "f", "stale").exec().catch(console.error);
 }
 
+// Sends the transaction once the detector has moved the client to the next primary.
+async function runWatchWithDetector() {
+  const client = connectThroughSentinel({ failoverDetector: true });
+  await client.watch("guarded");
+  const reconnection = new Promise((resolve) => client.once("ready", resolve));
+  await support.reportStep("watched");
+  await reconnection;
+  await client.multi().hset("guarded", "f", "stale").exec().catch(console.error);
+}
+
 await support.runScenario({
   documents: runDocuments,
   failover: runFailover,
@@ -77,4 +87,5 @@ await support.runScenario({
   planned_failover_without_role_check: () => runPlannedFailover({ enableReadyCheck: false }),
   replica: runReplica,
   watch: runWatch,
+  watch_with_detector: runWatchWithDetector,
 });

@@ -143,3 +143,17 @@ def test_keep_the_watch_of_ioredis_through_a_crash(cluster: Cluster, primary: No
         node.execute("HSET", "guarded", "f", "new")
         script.resume()
     assert node.execute("HGET", "guarded", "f") == b"new"
+
+
+@pytest.mark.xfail(
+    reason="the detector reconnects without the WATCH", raises=AssertionError, strict=True
+)
+def test_keep_the_watch_of_ioredis_with_the_failover_detector(cluster: Cluster) -> None:
+    primary, *followers = cluster.start_voters()
+    with run_script("ioredis.js", "watch_with_detector", followers) as script:
+        script.wait_for_step("watched")
+        primary.execute("FAILOVER")
+        node = cluster.wait_for_primary(followers)
+        node.execute("HSET", "guarded", "f", "new")
+        script.resume()
+    assert node.execute("HGET", "guarded", "f") == b"new"

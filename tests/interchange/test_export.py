@@ -96,6 +96,16 @@ def test_import_an_export_with_values_that_its_index_refuses(cluster, primary, t
     assert 'field "g"' in run_command(f"import {name} --address {target.address}", tmp_path, 1)
 
 
+@pytest.mark.xfail(
+    reason="the value looks like one for another schema", strict=True, raises=AssertionError
+)
+def test_import_an_export_of_0_4_0_with_a_value_that_its_index_refuses(primary, tmp_path):
+    (tmp_path / "a.jsonl").write_text('{"__key":"a","price":"1"}\n{"__key":"b","price":"cheap"}\n')
+    primary.execute("FT.CREATE", "i", "SCHEMA", "price", "NUMERIC")
+    run_command(f"import a.jsonl --address {primary.address}", tmp_path)
+    assert primary.execute("HGET", "b", "price") == b"cheap"
+
+
 def test_write_files_that_other_readers_parse(cluster, primary, tmp_path):
     primary.execute(*CREATE_INDEX.split())
     write_documents(primary.connect(), create_products(100))

@@ -64,6 +64,18 @@ def test_copy_hashes_with_their_expiry_times(start_redis, primary, tmp_path):
     assert 'key "value:6": field "f": it has 8 bytes' in output
 
 
+@pytest.mark.xfail(
+    reason="the value looks like one for another schema", strict=True, raises=AssertionError
+)
+def test_copy_a_hash_with_a_value_that_an_index_refuses(start_redis, primary, tmp_path):
+    port, source = start_redis()
+    documents = {b"a": ({b"price": b"1"}, -1), b"b": ({b"price": b"cheap"}, -1)}
+    write_documents(source, documents)
+    primary.execute("FT.CREATE", "i", "SCHEMA", "price", "NUMERIC")
+    run_command(f"import --address {primary.address} --from-redis 127.0.0.1:{port}", tmp_path)
+    assert read_documents(primary.connect()) == documents
+
+
 def test_copy_over_tls_without_the_commands_of_redis_7(start_redis, primary, tmp_path):
     certificate, key = create_certificate(tmp_path / "tls").values()
     tls_port = allocate_port()

@@ -75,3 +75,18 @@ def test_answer_a_pipeline_that_pauses_for_six_seconds_across_a_failover(cluster
         time.sleep(6)
         client.send_bytes(INCREMENT * 200)
         assert b"READONLY" not in client.read_until_closed()
+
+
+@pytest.mark.xfail(
+    reason="a stream looks like a pipeline that is sent whole", strict=True, raises=AssertionError
+)
+def test_read_a_stream_with_one_increment_within_half_of_the_budget(cluster: Cluster) -> None:
+    primary = cluster.start_primary(max_client_memory="64mb")
+    requests = INCREMENT + b"WAIT 1 100\n" * 50 + encode_request("EXISTS", bytes(1 << 20)) * 56
+    buffer_sizes = []
+    with RawClient(primary.port) as client, ThreadPoolExecutor(1) as executor:
+        executor.submit(client.send_bytes, requests)
+        for _ in range(1 + 50 + 56):
+            client.read_reply()
+            buffer_sizes.append(int(primary.get_info("clients")["client_buffer_bytes"]))
+    assert max(buffer_sizes) < 32 << 20

@@ -4,8 +4,9 @@ import contextlib
 import math
 import socket
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import partial, wraps
 from itertools import pairwise
 
 import pytest
@@ -19,7 +20,27 @@ from harness.router import repeat_through_router
 from harness.search import execute_commands
 
 MIB = 1 << 20
+MAX_ATTEMPT_COUNT = 20
 INCREMENT = encode_request("HINCRBY", "counter", "n", 1)
+
+
+class ClientPausedError(Exception):
+    """The machine has paused the client for longer than a pipeline may pause."""
+
+
+def repeat_after_client_pause(run_test: Callable[..., None]) -> Callable[..., None]:
+    """Repeats a test on new nodes until its client has sent in time. Any other failure is final."""
+
+    @wraps(run_test)
+    def run_attempts(cluster: Cluster, **parameters: object) -> None:
+        for _ in range(MAX_ATTEMPT_COUNT):
+            with contextlib.suppress(ClientPausedError):
+                return run_test(cluster, **parameters)
+            for node in cluster.nodes:
+                node.kill()
+        pytest.fail(f"the machine paused the client in each of {MAX_ATTEMPT_COUNT} attempts")
+
+    return run_attempts
 
 
 def get_client_field(node: Node, name: str) -> int:
@@ -232,6 +253,7 @@ def test_read_whole_pipeline_that_has_begun_to_write(primary: Node) -> None:
 
 @pytest.mark.parametrize("is_shutdown", [False, True])
 @pytest.mark.parametrize("piece_bytes", [200 * len(INCREMENT), 10 * len(INCREMENT) + 1])
+@repeat_after_client_pause
 def test_keep_pipeline_that_pauses_whole_across_a_handover(
     cluster: Cluster, is_shutdown: bool, piece_bytes: int
 ) -> None:
@@ -251,7 +273,7 @@ def test_keep_pipeline_that_pauses_whole_across_a_handover(
             time.sleep(0.04)
         pauses_s = [later - earlier for earlier, later in pairwise(piece_times)]
         if max(pauses_s) > 0.2 or sum(pauses_s) > 1.4:
-            pytest.skip("the machine paused this client for longer than a pipeline may pause")
+            raise ClientPausedError
         replies = [client.read_reply() for _ in range(request_count - 1)]
     assert all(isinstance(r, int) or r.message.startswith("NOREPLICAS") for r in replies)
 
@@ -344,12 +366,13 @@ def send_piece(client: RawClient, last_time: float, max_pause_s: float) -> float
     with contextlib.suppress(ConnectionError):
         client.send_bytes(INCREMENT * 200)
     if time.monotonic() - last_time > max_pause_s:
-        pytest.skip("the machine paused this client for longer than a pipeline may pause")
+        raise ClientPausedError
     return start_time
 
 
 @pytest.mark.parametrize("piece_count", [2, 4])
 @pytest.mark.parametrize("checks_role", [False, True])
+@repeat_after_client_pause
 def test_send_no_readonly_to_a_pipeline_that_pauses_across_a_failover(
     cluster: Cluster, checks_role: bool, piece_count: int
 ) -> None:
@@ -370,6 +393,7 @@ def test_send_no_readonly_to_a_pipeline_that_pauses_across_a_failover(
     assert all(reply.message.startswith("NOREPLICAS") for reply in replies[200:])
 
 
+@repeat_after_client_pause
 def test_refuse_one_pipeline_of_a_client_that_waits_for_its_replies(cluster: Cluster) -> None:
     primary, *_ = cluster.start_voters()
     with RawClient(primary.port) as client:
@@ -385,7 +409,9 @@ def test_refuse_one_pipeline_of_a_client_that_waits_for_its_replies(cluster: Clu
 
 
 @repeat_through_router
-def test_answer_a_pipeline_that_pauses_across_a_shutdown(primary: Node) -> None:
+@repeat_after_client_pause
+def test_answer_a_pipeline_that_pauses_across_a_shutdown(cluster: Cluster) -> None:
+    primary = cluster.start_primary()
     with RawClient(primary.port) as client, RawClient(primary.port) as operator:
         piece_time = send_piece(client, math.inf, 0)
         assert client.read_reply() == 1

@@ -138,6 +138,17 @@ def test_keep_a_write_that_overtook_a_delayed_one_of_its_client(
     assert primary.execute("HGET", "order", "state") == b"new"
 
 
+@pytest.mark.xfail(reason="a half-close looks like a timeout", strict=True, raises=AssertionError)
+def test_apply_the_write_of_a_half_closed_client_after_that_of_another(primary: Node) -> None:
+    store_large_value(primary)
+    with RawClient(primary.port) as client:
+        send_with_fin(client, READS + OLD_WRITE)
+        client.read_reply()
+        primary.execute("HSET", "order", "other", 1)
+        replies = [client.read_reply() for _ in range(READ_COUNT)]
+    assert replies[-1] == 1
+
+
 @repeat_through_router
 def test_keep_a_later_write_that_many_others_follow(primary: Node) -> None:
     store_large_value(primary)

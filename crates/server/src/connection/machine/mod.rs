@@ -145,7 +145,7 @@ impl ConnectionMachine {
                 (self.authentication_deadline).get_or_insert(now + AUTHENTICATION_TIMEOUT);
             }
             Event::WritePermitAcquired => self.pipeline.record_write_permit(),
-            Event::IncrementSubmitted => _ = self.pipeline.increment_time.get_or_insert(now),
+            Event::IncrementSubmitted => self.pipeline.record_increment(now),
             Event::WriteFinished(Ok(())) => {
                 self.last_acknowledgement_time = Some(now);
                 self.pipeline

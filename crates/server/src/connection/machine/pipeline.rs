@@ -26,7 +26,8 @@ const PAUSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The longest further pause of a pipeline that has resumed. It covers three retransmissions of a segment.
 /// Refusals are withheld for this long, so a client that waits for them is not taken for one that pauses.
 const RESUMED_PIECE_TIMEOUT: Duration = Duration::from_millis(900);
-/// A client that was silent while it got no replies, and sends this soon after them, has waited for them.
+/// A client that was silent while it got no replies, and sends this soon after them, has probably waited for them.
+/// It can also have paused, so this does not apply to a pipeline whose resend would add its increments again.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(50);
 /// Any other client that gets no replies and sends nothing for this long has sent all.
 pub const INPUT_IDLE_TIMEOUT: Duration = Duration::from_millis(20);
@@ -105,8 +106,10 @@ pub struct Pipeline {
     drain_deadline: Option<Instant>,
     /// A request has waited for an index, a holder, a position or a reservation.
     pub has_waited_for_data: bool,
-    /// When it submitted its first write that a resend would add again.
-    pub increment_time: Option<Instant>,
+    /// It has submitted a write that a resend would add again.
+    has_increment: bool,
+    /// When it submitted the first of those since its last pause.
+    increment_time: Option<Instant>,
     /// It has filled the budget since, so its client streams, or cannot be saved from a timeout.
     has_filled_budget: bool,
 }
@@ -156,6 +159,11 @@ impl Pipeline {
     pub fn record_applied_write(&mut self, may_pause: bool, now: Instant) {
         (self.outcome, self.is_resumed) = (Outcome::Applied, false);
         self.pause_deadline = may_pause.then(|| now + PAUSE_TIMEOUT);
+    }
+
+    pub fn record_increment(&mut self, now: Instant) {
+        self.has_increment = true;
+        self.increment_time.get_or_insert(now);
     }
 
     pub fn record_refusal(&mut self, error: &CommandError, now: Instant) {
@@ -307,6 +315,7 @@ impl Pipeline {
                 pause,
                 pause_deadline: self.pause_deadline,
                 drain_deadline: self.drain_deadline,
+                has_increment: self.has_increment,
                 ..Self::default()
             },
             false => Self::default(),
@@ -357,7 +366,8 @@ impl Pipeline {
             // The handover proceeds, but the rest still belongs to the applied writes.
             self.release_write_permit();
         } else {
-            let response_deadline = has_withheld_replies.then(|| now + RESPONSE_TIMEOUT);
+            let response_deadline =
+                (has_withheld_replies && !self.has_increment).then(|| now + RESPONSE_TIMEOUT);
             self.pause_or_end(status, response_deadline, now);
         }
         None

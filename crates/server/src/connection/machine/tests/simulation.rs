@@ -34,6 +34,8 @@ struct World {
     now_ms: u64,
     commit_ms: u64,
     accepts_writes: bool,
+    /// This many of the first writes are increments.
+    increment_count: usize,
     socket_bytes: usize,
     /// The size of the parser's buffer at its last growth, and the requests executed since.
     parse_counts: Option<(usize, usize)>,
@@ -93,7 +95,12 @@ impl World {
                         machine.handle_event(Event::WriteRefused(&error), now);
                         (self.now_ms, Err(error))
                     }
-                    None => (self.now_ms + self.commit_ms, Ok(())),
+                    None => {
+                        if self.replies.len() + self.pending_writes.len() < self.increment_count {
+                            machine.handle_event(Event::IncrementSubmitted, now);
+                        }
+                        (self.now_ms + self.commit_ms, Ok(()))
+                    }
                 },
             );
             status.buffers.input_bytes -= REQUEST_BYTES;
@@ -203,9 +210,19 @@ impl World {
     }
 }
 
-/// `pieces` are pairs of a time and a size. Returns once nothing is left to happen.
 fn run_pipeline(
+    pieces: VecDeque<(u64, usize)>,
+    commit_ms: u64,
+    change: Change,
+    change_ms: u64,
+) -> World {
+    run_pipeline_with_increments(pieces, 0, commit_ms, change, change_ms)
+}
+
+/// `pieces` are pairs of a time and a size. Returns once nothing is left to happen.
+fn run_pipeline_with_increments(
     mut pieces: VecDeque<(u64, usize)>,
+    increment_count: usize,
     commit_ms: u64,
     change: Change,
     change_ms: u64,
@@ -218,6 +235,7 @@ fn run_pipeline(
         now_ms: 0,
         commit_ms,
         accepts_writes: change != Change::Promotion,
+        increment_count,
         socket_bytes: 0,
         parse_counts: None,
         pending_writes: VecDeque::new(),
@@ -377,6 +395,51 @@ fn answer_a_pipeline_that_pauses_across_a_change_of_the_primary() {
             }
         }
     }
+}
+
+/// Tries each length of the last pause, with and without an earlier pause.
+fn assert_no_resend_after_any_pause(increment_count: usize) {
+    let changes = [false, true].map(|drains| Change::Handover { drains });
+    for change in changes.into_iter().chain([Change::Shutdown]) {
+        for (start_ms, pause_ms) in (0..2500).flat_map(|pause_ms| [(0, pause_ms), (600, pause_ms)])
+        {
+            let times = [0, start_ms, start_ms + 50, start_ms + 50 + pause_ms];
+            let pieces = times.map(|time_ms| (time_ms, 8 * REQUEST_BYTES)).into();
+            let replies =
+                run_pipeline_with_increments(pieces, increment_count, 2, change, start_ms + 1)
+                    .replies;
+            let mut errors = replies.iter().filter_map(|reply| reply.as_ref().err());
+            assert!(
+                replies.len() == 32 && !errors.any(CommandError::provokes_resend),
+                "a pipeline is resent after {change:?}, with pieces at {times:?} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn provoke_no_resend_of_an_increment_after_any_pause() {
+    assert_no_resend_after_any_pause(1);
+}
+
+/// A known issue: such a pipeline looks like two batches of a client that waits for its replies.
+#[test]
+#[should_panic(expected = "a pipeline is resent")]
+fn provoke_no_resend_of_other_writes_after_any_pause() {
+    assert_no_resend_after_any_pause(0);
+}
+
+#[test]
+fn refuse_one_batch_of_a_client_that_sends_increments_in_a_loop() {
+    // Each batch follows the withheld replies to the preceding one.
+    let pieces = [0, 310, 1220].map(|time_ms| (time_ms, 8 * REQUEST_BYTES));
+    let change = Change::Handover { drains: true };
+    let world = run_pipeline_with_increments(pieces.into(), usize::MAX, 2, change, 1);
+    assert!(world.is_closed);
+    assert_eq!(
+        world.replies[8..],
+        vec![Err(create_refusal().prevent_resend()); 8]
+    );
 }
 
 #[test]
