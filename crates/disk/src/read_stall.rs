@@ -44,27 +44,35 @@ impl Drop for UnfinishedRead {
 /// A process has at most one.
 pub struct ReadStallDetector {
     reads: &'static UnfinishedReads,
-    period_start_time: Instant,
+    /// The unfinished reads of the former period, and when their count last changed.
+    former_count: usize,
+    progress_time: Instant,
 }
 
 impl Default for ReadStallDetector {
     fn default() -> Self {
         Self {
             reads: &READS,
-            period_start_time: Instant::now(),
+            former_count: 0,
+            progress_time: Instant::now(),
         }
     }
 }
 
 impl ReadStallDetector {
-    /// Returns the age of the oldest unfinished read, less up to one interval between two calls.
+    /// Returns for how long none of the oldest unfinished reads has finished, less up to one interval between
+    /// two calls. A saturated disk finishes them one by one. Newer reads can finish from the page cache.
     pub fn measure_stall(&mut self, now: Instant) -> Duration {
-        let former_index = 1 - self.reads.current_index.load(Relaxed);
-        if self.reads.counts[former_index].load(Relaxed) == 0 {
-            self.reads.current_index.store(former_index, Relaxed);
-            self.period_start_time = now;
+        let current_index = self.reads.current_index.load(Relaxed);
+        let count = self.reads.counts[1 - current_index].load(Relaxed);
+        if count == 0 {
+            self.reads.current_index.store(1 - current_index, Relaxed);
+            let count = self.reads.counts[current_index].load(Relaxed);
+            (self.former_count, self.progress_time) = (count, now);
+        } else if count != self.former_count {
+            (self.former_count, self.progress_time) = (count, now);
         }
-        now - self.period_start_time
+        now - self.progress_time
     }
 }
 
@@ -78,7 +86,8 @@ mod tests {
         let mut now = Instant::now();
         let mut detector = ReadStallDetector {
             reads: &READS,
-            period_start_time: now,
+            former_count: 0,
+            progress_time: now,
         };
         let mut _short_read = READS.begin_read();
         let mut measure_seconds = |_| {
@@ -87,8 +96,27 @@ mod tests {
         };
         assert_eq!([0; 3].map(&mut measure_seconds), [0; 3]);
         let stalled_read = READS.begin_read();
-        assert_eq!([0; 3].map(&mut measure_seconds), [0, 1, 2]);
+        // A short read of the same period finishes before the second sample.
+        assert_eq!([0; 4].map(&mut measure_seconds), [0, 0, 1, 2]);
         drop(stalled_read);
         assert_eq!([0; 2].map(&mut measure_seconds), [0; 2]);
+    }
+
+    #[test]
+    fn report_no_stall_while_a_long_queue_advances() {
+        static READS: UnfinishedReads = UnfinishedReads::new();
+        let mut now = Instant::now();
+        let mut detector = ReadStallDetector {
+            reads: &READS,
+            former_count: 0,
+            progress_time: now,
+        };
+        let mut queue = std::collections::VecDeque::from([(); 10].map(|()| READS.begin_read()));
+        for _ in 0..30 {
+            now += Duration::from_secs(1);
+            assert_eq!(detector.measure_stall(now), Duration::ZERO);
+            queue.pop_front();
+            queue.push_back(READS.begin_read());
+        }
     }
 }

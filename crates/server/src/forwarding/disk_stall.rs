@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use vecgraft_disk::ReadStallDetector;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-/// Far above the latency of a saturated disk. The node then reports this much more as its queue, so that it gets
+/// Far above the time between two reads of a saturated disk. The node then reports this much more as its queue, so that it gets
 /// reads only if no other node can answer.
 pub(super) const MIN_STALL: Duration = Duration::from_secs(1);
 
