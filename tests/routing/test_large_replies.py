@@ -53,3 +53,11 @@ def test_copy_a_large_reply_on_the_read_pool(
     assert len(repr(replies)) > len(VALUE)
     # The event loop still reads and writes the sockets.
     assert cpu_times["read-pool"] > cpu_times["client"] / 20, cpu_times
+
+
+def test_route_a_reply_that_fits_the_budget_of_its_node_only_once(cluster: Cluster) -> None:
+    primary = cluster.start_primary(max_client_memory="64mb")
+    for number in range(40):
+        primary.execute("HSET", "k", number, bytes(1 << 20))
+    for node in (primary, start_router(cluster, primary)):
+        assert len(node.execute("HGETALL", "k")) == 2 * 40

@@ -12,6 +12,7 @@ use vecgraft_model::{
     TransactionResult,
 };
 use vecgraft_protocol::{ProtocolError, RespVersion};
+use vecgraft_store::ReplyCharge;
 
 #[derive(Debug, thiserror::Error)]
 pub enum CloseReason {
@@ -120,6 +121,11 @@ pub trait Requester: Send {
 
     /// Returns whether a reply of `byte_count` may be written now. No wait may precede that.
     fn try_reserve_reply(&mut self, byte_count: usize) -> bool;
+
+    /// Like `try_reserve_reply`. A requester whose replies count toward the budget of reads takes the reply's charge.
+    fn try_reserve_charged_reply(&mut self, byte_count: usize, _: &mut ReplyCharge) -> bool {
+        self.try_reserve_reply(byte_count)
+    }
 
     /// Like `try_reserve_reply`, but waits for capacity, which stays charged until the reply is written.
     fn reserve_reply(

@@ -21,7 +21,7 @@ use vecgraft_model::{
     CommandError, DataCommand, Position, ReadCommand, Reply, SearchResponse, TransactionResult,
 };
 use vecgraft_protocol::RespVersion;
-use vecgraft_store::{ReplyCharge, get_reply_budget, measure_held_bytes};
+use vecgraft_store::{ReplyCharge, get_reply_budget, has_process_capacity, measure_held_bytes};
 
 /// A batch has no further read that would begin after this time, so that slow reads do not hold back finished ones.
 const MAX_BATCH_DURATION: Duration = Duration::from_millis(10);
@@ -320,6 +320,18 @@ impl Requester for BatchRequester {
     fn try_reserve_reply(&mut self, byte_count: usize) -> bool {
         let total_bytes = self.reply_bytes + byte_count;
         total_bytes <= self.max_reply_bytes && self.charge.grow_to(total_bytes).is_ok()
+    }
+
+    /// With a second charge, the read would begin again, and wait for memory while it holds that charge.
+    fn try_reserve_charged_reply(&mut self, byte_count: usize, charge: &mut ReplyCharge) -> bool {
+        if charge.get_bytes() > self.charge.get_bytes()
+            && self.reply_bytes + byte_count <= self.max_reply_bytes
+            // The reply exists twice while it is encoded.
+            && has_process_capacity(byte_count)
+        {
+            std::mem::swap(&mut self.charge, charge);
+        }
+        self.try_reserve_reply(byte_count)
     }
 
     async fn reserve_reply(&mut self, byte_count: usize) -> Result<bool, CloseReason> {

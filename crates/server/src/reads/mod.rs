@@ -130,7 +130,7 @@ async fn execute_on_pool(
     let reads = Arc::new(std::mem::take(&mut request.reads).into_vec());
     let mut output = read_until_loaded(server, requester, ticket, &reads, &mut entry).await?;
     let reply_bytes = count_reply_bytes(&output.0);
-    if !requester.try_reserve_reply(reply_bytes) {
+    if !requester.try_reserve_charged_reply(reply_bytes, &mut output.1) {
         drop(output);
         if !requester.reserve_reply(reply_bytes).await? {
             return Err(CommandError::OutOfMemory(describe_unfitting_reply(reply_bytes)).into());

@@ -1,0 +1,13 @@
+# A large routed read waited for memory that it held itself
+
+**Found by** an independent tester (a model) of the clients.
+
+**How it showed.** Three routed clients read pages of 49 MB from a node with 128 MB of client memory. They got `OOM`, and another client's reads of 1.5 MB waited for 4 to 16 s. Directly, nothing failed. One routed reply above half of the budget always failed.
+
+**Cause.** A link's unsent reply counts toward the budget of reads, where the finished read still had its own charge. If both did not fit, the read took the link's charge and began again. It then waited at the head of the memory queue, for memory that included that charge.
+
+**Fix.** The link takes over the charge of the finished read, if the process has the memory for one copy.
+
+**Result.** No error in two runs of the tester's four loads, and the small reads wait for at most 0.5 s.
+
+**Test.** `test_route_a_reply_that_fits_the_budget_of_its_node_only_once` in `tests/routing/test_large_replies.py`.
