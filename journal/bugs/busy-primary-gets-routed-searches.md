@@ -10,7 +10,8 @@
   So the primary was preferred even to a replica that had the position. Its answer raised the connection's position, which made the next miss likely.
 - Writes counted as queued only from 1,024 on. That is 68 ms at 15,000 writes/s, and 340 ms at 3,000.
 
-**Fix.** On such a retry a busy voter costs 100 ms. A primary offers no core for 1 s after a write has waited 20 ms for its plan.
+**Fix.** On such a retry a busy voter costs 100 ms. A primary offers no core for 1 s after a write has waited 20 ms for its plan, if its threads other than searches use 30% of its cores.
+The first version lacked that condition. By reading, a round trip above 100 ms to the voters, or frequent writes that change nothing, would then have sent all routed searches past an idle primary to distant followers.
 
 **What else delays writes then.** A scaled-down spike had 400,000 documents, 3,000 writes/s, a primary on three cores, and two followers of one core that searches saturated. Other programs used the same cores, so only its counters mean anything.
 
@@ -23,7 +24,7 @@
 
 So a primary whose writes need nearly all cores still has no slack for a sweep or for stolen time. Only [cheaper writes](../write-cpu.md) or more cores help there.
 
-**Cost.** A read that only a busy primary can answer waits about 60 ms in place of 20. A primary whose writes wait for another reason, such as a round trip above 100 ms to its voters, takes no routed searches either.
+**Cost.** A read that only a busy primary can answer waits about 60 ms in place of 20. A busy primary whose writes wait for distant voters takes no routed searches either.
 
 **Tests.** `prefer_a_saturated_replica_with_the_position_to_a_busy_primary` and `wait_for_lagging_replicas_only_in_an_overload_if_the_primary_is_busy` in `crates/forwarding/src/reads/pool.rs`;
-`report_a_delay_for_one_late_write_or_a_whole_batch` in `crates/cluster/src/write/backlog.rs`.
+`report_a_delay_for_one_late_write_or_a_whole_batch` in `crates/cluster/src/write/backlog.rs`; `ignore_late_writes_that_use_few_cores` in `crates/server/src/forwarding/spare_loops.rs`.

@@ -39,9 +39,9 @@ impl Node {
         self.context.writes.is_accepting() && self.context.local.get_serving_store().is_some()
     }
 
-    /// Returns whether writes wait longer to be planned than they do with spare cores.
-    pub fn has_write_backlog(&self) -> bool {
-        self.context.writes.is_delayed()
+    /// Returns whether a whole batch of writes waits to be planned, or one has waited for over `max_wait`.
+    pub fn has_write_backlog(&self, max_wait: Duration) -> bool {
+        self.context.writes.is_delayed(max_wait)
     }
 
     /// Resolves once the write queue has capacity. Await it before each [`Self::submit`].

@@ -18,8 +18,6 @@ pub(super) const MAX_BATCH_TRANSACTION_COUNT: usize = 1024;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 /// The backlog holds this many full batches, so the planner never waits for clients.
 pub(super) const QUEUED_BATCH_COUNT: usize = 4;
-/// With spare cores a write waits for one plan interval of at most 10 ms, and for its neighbor search.
-const MAX_NORMAL_WAIT: Duration = Duration::from_millis(20);
 /// The oldest search is repeated once this many later ones have finished for each that is running.
 const OVERTAKING_SEARCH_COUNT: usize = 4;
 
@@ -127,9 +125,9 @@ impl Backlog {
         self.fills_batches(QUEUED_BATCH_COUNT)
     }
 
-    /// Returns whether a whole batch waits, or a write has waited for over `MAX_NORMAL_WAIT`.
-    pub fn is_delayed(&self, now: Instant) -> bool {
-        let is_late = |write: &QueuedWrite| now - write.submission_time > MAX_NORMAL_WAIT;
+    /// Returns whether a whole batch waits, or a write has waited for over `max_wait`.
+    pub fn is_delayed(&self, max_wait: Duration, now: Instant) -> bool {
+        let is_late = |write: &QueuedWrite| now - write.submission_time > max_wait;
         self.fills_batches(1) || self.writes.front().is_some_and(is_late)
     }
 
@@ -298,13 +296,14 @@ pub(super) mod tests {
                 .for_each(|n| backlog.push_write(create_delete(n), 1, oneshot::channel().0, false));
         };
         push_deletes(&mut backlog, 1);
-        let late_time = Instant::now() + 2 * MAX_NORMAL_WAIT;
-        assert!(!backlog.is_delayed(start_time + MAX_NORMAL_WAIT));
-        assert!(backlog.is_delayed(late_time));
+        let max_wait = Duration::from_millis(20);
+        let late_time = Instant::now() + 2 * max_wait;
+        assert!(!backlog.is_delayed(max_wait, start_time + max_wait));
+        assert!(backlog.is_delayed(max_wait, late_time));
         backlog.take_batch(0);
-        assert!(!backlog.is_delayed(late_time));
+        assert!(!backlog.is_delayed(max_wait, late_time));
         push_deletes(&mut backlog, MAX_BATCH_TRANSACTION_COUNT);
-        assert!(backlog.is_delayed(start_time));
+        assert!(backlog.is_delayed(Duration::MAX, start_time));
     }
 
     #[test]

@@ -118,8 +118,11 @@ impl WriteQueue {
         self.last_skipped_index.load(Ordering::Acquire)
     }
 
-    pub fn is_delayed(&self) -> bool {
-        self.pending.lock().backlog.is_delayed(Instant::now())
+    pub fn is_delayed(&self, max_wait: Duration) -> bool {
+        self.pending
+            .lock()
+            .backlog
+            .is_delayed(max_wait, Instant::now())
     }
 
     pub async fn wait_for_capacity(&self) {

@@ -15,6 +15,10 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const SAMPLE_WEIGHT: f32 = 0.2;
 /// No core is spare for this long after writes have queued. Their threads then leave cores idle while they wait for one another.
 const BACKLOG_PERIOD: Duration = Duration::from_secs(1);
+/// With spare cores a write waits for one plan interval of at most 10 ms, and for its neighbor search.
+const MAX_WRITE_WAIT: Duration = Duration::from_millis(20);
+/// While the other threads use a smaller share of the cores, a write waits for another reason, such as distant voters.
+const MIN_BUSY_CORE_SHARE: f32 = 0.3;
 /// A core of which less is left counts as used.
 const MIN_SPARE_CORE_SHARE: f32 = 0.25;
 
@@ -40,7 +44,9 @@ pub async fn measure_spare_loops(server: Arc<Server>) {
             _ => 0.0,
         };
         used_core_count += SAMPLE_WEIGHT * (sample - used_core_count);
-        backlog_time = (server.node.has_write_backlog().then(Instant::now)).or(backlog_time);
+        let max_wait = compute_max_write_wait(core_count, used_core_count);
+        backlog_time =
+            (server.node.has_write_backlog(max_wait).then(Instant::now)).or(backlog_time);
         let backlog_age = backlog_time.map(|time| time.elapsed());
         let mut spare_count =
             count_spare_cores(core_count, used_core_count, backlog_age).min(loop_count);
@@ -67,6 +73,14 @@ async fn read_other_cpu_time(server: &Server) -> Duration {
     (process_time.unwrap_or_default()).saturating_sub(loop_time + server.read_pool.get_busy_time())
 }
 
+/// Returns the wait of a write beyond which searches may be its cause.
+fn compute_max_write_wait(core_count: usize, used_core_count: f32) -> Duration {
+    match used_core_count >= MIN_BUSY_CORE_SHARE * core_count as f32 {
+        true => MAX_WRITE_WAIT,
+        false => Duration::MAX,
+    }
+}
+
 /// It needs no headroom, because searches pause during a burst of writes.
 fn count_spare_cores(
     core_count: usize,
@@ -89,5 +103,11 @@ mod tests {
         assert_eq!(counts, [8, 8, 6, 3, 0, 0]);
         let count_after_backlog = |ms| count_spare_cores(8, 4.8, Some(Duration::from_millis(ms)));
         assert_eq!([0, 900, 1100].map(count_after_backlog), [0, 0, 3]);
+    }
+
+    #[test]
+    fn ignore_late_writes_that_use_few_cores() {
+        let max_waits = [0.5, 2.0, 3.0].map(|used| compute_max_write_wait(8, used));
+        assert_eq!(max_waits, [Duration::MAX, Duration::MAX, MAX_WRITE_WAIT]);
     }
 }
