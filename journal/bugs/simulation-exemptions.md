@@ -2,7 +2,7 @@
 
 **Found by** a run of 20,000 seeds, and by an independent check of the tests.
 
-**Seed 17689.** The check of availability connects an intact majority, waits up to 300 ms, and crashes all other nodes. It excuses a voter that has fallen behind the retained logs, which the manual counts as failed until it has rejoined. But it looked for that only after the wait. In this seed the voter had begun its snapshot by then, which resets the log and hides that it was behind. The third voter crashed before it had rejoined. So the check was wrong, and not the node. It now also looks during the wait, and excuses the run only if that voter is still without its session at the crash.
+**Seed 17689.** The check of availability connects an intact majority, waits up to 300 ms, and crashes all other nodes. It excuses a voter that has fallen behind the retained logs, which the manual counts as failed until it has rejoined. But it looked for that only after the wait. In this seed the voter had begun its snapshot by then, which resets the log and hides that it was behind. The third voter crashed before it had rejoined. So the check was wrong, and not the node. It now also looks during the wait, and excuses the run only if that voter is still without its session at the crash. An independent review found that any voter could be the one without a session, and that one lagging voter excused a majority that did not need it. The check now names the voters that were behind, and excuses a run only if the others are no majority.
 
 **The read check** had excused every later read of a process that had first served another history. That exemption is removed.
 

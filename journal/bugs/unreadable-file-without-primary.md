@@ -26,10 +26,8 @@
 
 **What failed.** The first version also accepted a lone primary whose log reached that index. An independent tester (a model) let one pass it with other writes, on an old disk, and the replica gave up the only copy of 100. Another did the same with one failed read beside several voters that all had old disks, so a leadership later than the checkpoint now counts only after the 20 s.
 
-**Rejected.** Comparing with the last synced entry: a killed primary often has a longer log than the others, and would never start.
+That was not enough either. [The rule that replaced it](unreadable-log-yields-to-old-disks.md) supersedes the row of the segment and step 3.
 
 **Cost.** Such a start takes 20 s, in which the node answers nothing.
-
-**What remains.** A lone primary with an unreadable last segment exits, as with wrong bytes there: no other copy is certain to have its writes. So does its replica, if that primary has restarted since the replica's checkpoint. A proof there needs the id of the last committed entry, which only the segment holds. A replica whose reads fail for longer follows voters that all have old disks, and keeps its log aside. The status can be 0.5 s behind the last commit, so writes of that time are unprotected if a second voter has an old disk too.
 
 **Tests.** `tests/storage/test_unreadable_files.py`. One of its tests had required the exit of a voter, and now requires that a short failure changes no file.

@@ -18,4 +18,4 @@ The acceptor cannot know the distance, and allows 5 s more for each round trip a
 
 **What remains.** The limit is 5 s. When a link jumps from 0 to 2.5 s, writes resume after about 60 s: 24 s to connect and measure, then an election and its commits.
 
-**Tests.** The last two of `tests/failover/test_distant_voters.py`. As expected failures they had allowed 40 s and 12 s. The latter is less than the four round trips of a handshake and a poll.
+**Tests.** The last two of `tests/failover/test_distant_voters.py`. As expected failures they had allowed 40 s and 12 s. The latter is less than the four round trips of a handshake and a poll. They then allowed 240 s, which an independent review lowered to 120 s for the voters, and to 58 s and 77 s for the replica. In 20 runs under load they took 52 to 66 s, 39 s and 55 s. So the voters still miss the former 40 s; no document promises a time.

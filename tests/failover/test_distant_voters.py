@@ -11,11 +11,11 @@ ROUND_TRIP_S = 0.6
 TIMEOUT_S = 240
 
 
-def wait_for_write(nodes: Sequence[Node], key: str) -> Node:
+def wait_for_write(nodes: Sequence[Node], key: str, timeout_s: float = TIMEOUT_S) -> Node:
     def find_writer() -> Node | None:
         return next((node for node in nodes if try_write(node, key) == "OK"), None)
 
-    return wait_until(find_writer, f"the write of {key}", TIMEOUT_S)
+    return wait_until(find_writer, f"the write of {key}", timeout_s)
 
 
 def test_write_serve_and_fail_over_with_distant_voters(cluster: Cluster) -> None:
@@ -43,12 +43,14 @@ def test_accept_writes_with_very_distant_voters(cluster: Cluster) -> None:
     for proxy in proxies.values():
         proxy.drop_connections()
 
-    wait_for_write(list(proxies), "key")
+    # The connections, an election and the write take 21 to 27 round trips.
+    wait_for_write(list(proxies), "key", 48 * 2.5)
 
 
-@pytest.mark.parametrize("has_checkpoint", [False, True])
+# The start takes 17 round trips with a snapshot, and 12 without one.
+@pytest.mark.parametrize(("has_checkpoint", "max_round_trip_count"), [(False, 24), (True, 18)])
 def test_serve_with_a_round_trip_above_the_handshake_timeout(
-    cluster: Cluster, has_checkpoint: bool
+    cluster: Cluster, has_checkpoint: bool, max_round_trip_count: int
 ) -> None:
     primary, proxy = cluster.start_proxied_primary()
     replica = cluster.create_node(replica_of=proxy.address)
@@ -58,6 +60,6 @@ def test_serve_with_a_round_trip_above_the_handshake_timeout(
     primary.execute("HSET", "key", "field", 1)
     proxy.round_trip_s = 3.2
 
-    replica.start().wait_until_serving(primary.get_position(), TIMEOUT_S)
+    replica.start().wait_until_serving(primary.get_position(), max_round_trip_count * 3.2)
 
     assert replica.execute("EXISTS", "key") == 1

@@ -4,9 +4,9 @@ import shutil
 
 import pytest
 import redis
-from failover_load import copy_disk, force_failover, replace_disk, try_write
+from failover_load import change_voters, copy_disk, force_failover, replace_disk, try_write
 
-from harness import Cluster, Node, wait_for_convergence, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 
 
 def wait_for_detail(node: Node, text: str) -> None:
@@ -61,6 +61,58 @@ def test_stop_serving_once_the_replica_arrives_until_one_node_is_forced(
     assert len(list((loser.data_directory / "abandoned").iterdir())) == 1
 
 
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_stop_the_voters_that_it_has_added_before_the_replica_arrives(
+    cluster: Cluster, primary: Node, is_removed: bool
+) -> None:
+    replica = start_on_old_disk(cluster, primary)
+    for _ in range(10):
+        primary.execute("HINCRBY", "mistaken", "field", 1)
+    added = cluster.start_replica(primary).wait_for_all_vectors()
+    change_voters(cluster, [primary], "ADD", added)
+    if is_removed:
+        change_voters(cluster, [primary, added], "REMOVE", primary)
+
+    replica.resume()
+
+    for voter in [added] if is_removed else [primary, added]:
+        wait_until(lambda voter=voter: voter.get_info()["state"] != "serving", "the end of reads")
+        assert try_write(voter) in ("LOADING", "READONLY")
+    force_failover(replica, "DISCARD")
+    assert cluster.wait_for_primary([replica]).execute("KEYS", "[lm]*") == [b"later"]
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_keep_the_added_voters_serving_when_a_replica_of_the_old_disk_arrives(
+    cluster: Cluster, primary: Node, is_stopped: bool
+) -> None:
+    image = copy_disk(primary)
+    if is_stopped:
+        cluster.wait_for_primary([primary.restart()])
+    primary.execute("HSET", "later", "field", 1)
+    added = [cluster.start_replica(primary).wait_for_all_vectors() for _ in range(2)]
+    for node in added:
+        change_voters(cluster, cluster.nodes, "ADD", node)
+    primary.kill()
+    cluster.wait_for_primary(added)
+    for node in added:
+        node.pause()
+    replace_disk(primary, image)
+    cluster.wait_for_primary([primary.start()]).execute("HSET", "mistaken", "field", 1)
+    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    replica.execute("SAVE")
+    kill_nodes([primary, replica])
+    for node in added:
+        node.resume()
+
+    # The first replica process has sent its claim before the second one starts.
+    seeds = ",".join(node.address for node in added)
+    for _ in range(2):
+        wait_for_detail(replica.restart(replica_of=seeds), "lacks this node's writes")
+
+    wait_until(lambda: try_write(cluster.wait_for_primary(added)) == "OK", "a write")
+
+
 def test_keep_serving_when_a_replica_of_a_copy_arrives(cluster: Cluster, primary: Node) -> None:
     copy = cluster.create_node()
     shutil.copytree(copy_disk(primary), copy.data_directory)
@@ -75,3 +127,20 @@ def test_keep_serving_when_a_replica_of_a_copy_arrives(cluster: Cluster, primary
         wait_for_detail(replica.restart(replica_of=primary.address), "lacks this node's writes")
 
     assert try_write(primary) == "OK"
+
+
+def test_keep_a_copy_serving_when_a_replica_of_its_original_arrives(
+    cluster: Cluster, primary: Node
+) -> None:
+    copy, replica = cluster.create_node(), cluster.start_replica(primary).wait_for_all_vectors()
+    shutil.copytree(copy_disk(primary), copy.data_directory)
+    primary.execute("HSET", "later", "field", 1)
+    wait_for_convergence([primary, replica])
+    replica.execute("SAVE")
+    kill_nodes([primary, replica])
+    cluster.wait_for_primary([copy.start()])
+
+    for _ in range(2):
+        wait_for_detail(replica.restart(replica_of=copy.address), "lacks this node's writes")
+
+    assert try_write(copy) == "OK"

@@ -2,15 +2,18 @@
 
 import os
 import shutil
+import socket
 import stat
+import subprocess
 from pathlib import Path
 
 import pytest
 import redis
-from stored_keys import StoredKeys, find_file, overwrite_bytes
+from stored_keys import StoredKeys, find_file, overwrite_bytes, pad_log
+from vector_load import create_index, write_vectors
 from volatile_disk import VolatileDisk
 
-from harness import Cluster, Node, kill_nodes, wait_until
+from harness import Cluster, Node, encode_vector, kill_nodes, require_program, wait_until
 
 
 def wait_for_detail(node: Node, text: str) -> None:
@@ -83,6 +86,81 @@ def test_keep_the_files_of_a_replica_that_cannot_load_them(
     hidden_path.rename(path)
     replica.start().wait_until_loaded().execute("FAILOVER", "FORCE")
     keys.check_node(replica)
+
+
+def test_keep_the_files_of_a_replica_over_its_memory_limit_from_an_emptied_primary(
+    cluster: Cluster, primary: Node
+) -> None:
+    keys = StoredKeys(primary)
+    replica = cluster.start_replica(primary, max_memory="16mb").wait_for_all_vectors()
+    replica.wait_until_serving(keys.get_position()).execute("SAVE")
+    create_index(primary, "items")
+    write_vectors(primary, "items", 30_000)
+    wait_for_detail(replica, "--max-memory is")
+    # An emptied primary waits while its replica answers.
+    replica.pause()
+    primary.kill()
+    shutil.rmtree(primary.data_directory)
+    cluster.wait_for_primary([primary.start()])
+
+    replica.resume()
+
+    wait_for_detail(replica, "this node keeps its data")
+    primary.kill()
+    replica.restart(max_memory=None).wait_until_loaded().execute("FAILOVER", "FORCE")
+    keys.check_node(replica)
+
+
+def test_keep_a_copy_in_disk_mode_whose_force_is_killed_once_it_has_written_uncommitted_vectors(
+    cluster: Cluster,
+) -> None:
+    library_path, trigger_path = cluster.directory / "slow.so", cluster.directory / "trigger"
+    source_path = Path(__file__).with_name("slow_fsync.c")
+    command = [require_program("cc"), "-shared", "-fPIC", "-o", str(library_path), str(source_path)]
+    subprocess.run(command, check=True)
+    voters = [cluster.create_node(vector_storage="disk", log_retention="64kb") for _ in range(3)]
+    for voter in voters:
+        voter.environment |= {"LD_PRELOAD": str(library_path), "TRIGGER_PATH": str(trigger_path)}
+    survivor, *followers = cluster.start_group(voters)
+    keys = StoredKeys(survivor, key_count=200)
+
+    def read_vector_files() -> list[bytes]:
+        paths = sorted(survivor.data_directory.glob("checkpoint/*.vectors"))
+        return [path.read_bytes() for path in paths]
+
+    def has_reused_slots() -> bool:
+        keys.write_batches(survivor)
+        return read_vector_files()[0][:saved_size] != saved_bytes
+
+    survivor.execute("SAVE")
+    saved_size = 4096 + 200 * 4 * keys.dimension
+    saved_bytes = read_vector_files()[0][:saved_size]
+    wait_until(has_reused_slots, "free slots inside the vector file")
+    pad_log(survivor, 64 << 10)
+    survivor.execute("SAVE")
+    first_segment_pattern = f"log/*-{1:020}.segment"
+    wait_until(lambda: not any(survivor.data_directory.glob(first_segment_pattern)), "a purge")
+    transaction = survivor.connect().pipeline()
+    for number, key in enumerate(keys.keys[:50]):
+        vector = encode_vector([number] * keys.dimension)
+        keys.writes.append((None, key, vector))
+        transaction.hset(key, "v", vector)
+    for follower in followers:
+        follower.pause()
+    with pytest.raises(redis.ResponseError, match="TIMEOUT"):
+        transaction.execute()
+    kill_nodes(followers)
+    vector_files = read_vector_files()
+    trigger_path.touch()
+
+    with socket.create_connection(("127.0.0.1", survivor.port)) as connection:
+        connection.sendall(b"FAILOVER FORCE\r\n")
+        wait_until(lambda: read_vector_files() != vector_files, "the uncommitted vectors")
+        survivor.kill()
+
+    trigger_path.unlink()
+    survivor.start().wait_until_loaded().execute("FAILOVER", "FORCE")
+    keys.check_node(survivor)
 
 
 def test_keep_the_writes_of_a_replica_that_is_forced_right_after_its_sync(

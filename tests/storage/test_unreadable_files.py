@@ -11,7 +11,7 @@ from failing_read import preload_failing_reads
 from stored_directory import DIRECTORIES_PATH
 from stored_keys import StoredKeys, find_file, overwrite_bytes
 
-from harness import Cluster, Node, kill_nodes, wait_until
+from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 
 MANIFEST_PATTERN = "checkpoint/manifest"
 START_PATTERNS = ["log/*.segment", "log/status", "consensus.state"]
@@ -50,6 +50,37 @@ def copy_stopped_directory(node: Node) -> Path:
 def save_checkpoints(nodes: list[Node], keys: StoredKeys) -> None:
     for node in nodes:
         node.wait_until_serving(keys.get_position()).wait_for_all_vectors().execute("SAVE")
+
+
+def read_log_rank(node: Node) -> list[int]:
+    """Returns the history, term, session and index of the last entry."""
+    rank = wait_until(lambda: node.get_info().get("log_rank"), "log_rank")
+    return [int(part) for part in rank.split("-")]
+
+
+def wait_for_stored_leader(nodes: list[Node], primary: Node) -> None:
+    _, _, session_id, _ = read_log_rank(primary)
+    for node in nodes:
+        wait_for_log_line(node, f"stored a commit of the leader session_id={session_id}")
+
+
+def read_synced_index(node: Node) -> int:
+    return int.from_bytes((node.data_directory / "log" / "status").read_bytes()[20:28], "little")
+
+
+def check_exit(cluster: Cluster, node: Node, **flags: object) -> Path:
+    """Starts `node` with an unreadable segment, and returns the path that makes it so."""
+    failure_path = preload_failing_reads(cluster, [node])
+    failure_path.hardlink_to(find_file(node, "log/*.segment"))
+    node.spawn(**flags)
+
+    def list_damaged_paths() -> list[Path]:
+        return list(node.data_directory.rglob("*.damaged*"))
+
+    wait_until(lambda: not node.is_running() or list_damaged_paths(), "a decision")
+    assert not list_damaged_paths()
+    assert node.wait_for_exit() != 0
+    return failure_path
 
 
 def fail_stores(nodes: list[Node], start_failure: Callable[[], None]) -> None:
@@ -140,13 +171,52 @@ def test_keep_an_unreadable_log_from_a_lone_primary_that_may_have_an_old_disk(
     save_checkpoints([replica], StoredKeys(primary, key_count=200))
     replica.kill()
     cluster.wait_for_primary([primary.restart()])
+
+    check_exit(cluster, replica)
+
+
+@pytest.mark.parametrize("shard_counts", [(4,), (4, 2)])
+def test_replace_an_unreadable_log_of_a_replica_that_has_followed_restarted_voters(
+    cluster: Cluster, shard_counts: tuple[int, ...]
+) -> None:
+    voters = cluster.start_voters(shard_counts)
+    keys = StoredKeys(voters[0], key_count=200)
+    replica = cluster.start_replica(*voters)
+    save_checkpoints([replica], keys)
+    kill_nodes(voters)
+    write_batch(cluster, [voter.start() for voter in voters], keys)
+    wait_for_stored_leader([replica], cluster.wait_for_primary(voters))
+    replica.kill()
     preload_failing_reads(cluster, [replica]).hardlink_to(find_file(replica, "log/*.segment"))
 
-    assert replica.spawn().wait_for_exit() != 0
-    assert not list(replica.data_directory.glob("*.damaged*"))
+    keys.check_node(replica.start())
 
 
-@pytest.mark.parametrize("is_permanent", [False, True])
+def test_replace_an_unreadable_log_of_a_replica_that_has_missed_a_failover(
+    cluster: Cluster,
+) -> None:
+    primary, *others = voters = cluster.start_voters()
+    replica = cluster.start_replica(*voters).wait_for_all_vectors()
+    keys = StoredKeys(cluster.wait_for_primary(voters), key_count=200)
+    wait_for_stored_leader([replica], cluster.wait_for_primary(voters))
+    write_batch(cluster, voters, keys)
+    save_checkpoints([replica], keys)
+    kill_nodes([replica, primary])
+    write_batch(cluster, others, keys)
+    wait_until_voting(primary.start())
+    preload_failing_reads(cluster, [replica]).hardlink_to(find_file(replica, "log/*.segment"))
+
+    keys.check_node(replica.start())
+
+
+CANNOT_COMPARE = pytest.mark.xfail(
+    reason="only the unreadable segment shows whether the voters have old disks",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("is_permanent", [False, pytest.param(True, marks=CANNOT_COMPARE)])
 def test_repeat_the_read_of_a_log_beside_voters_that_have_restarted(
     cluster: Cluster, is_permanent: bool
 ) -> None:
@@ -167,38 +237,107 @@ def test_repeat_the_read_of_a_log_beside_voters_that_have_restarted(
     assert (replica.data_directory / "log.damaged").exists() == is_permanent
 
 
-@pytest.mark.xfail(
-    reason="only the unreadable segment shows that the voters lack writes",
-    raises=AssertionError,
-    strict=False,
-)
-def test_keep_an_unreadable_log_from_voters_that_all_have_old_disks(cluster: Cluster) -> None:
-    voters = cluster.start_voters((4, 2))
+@pytest.mark.parametrize("role", ["replica", "voter"])
+def test_keep_an_unreadable_log_from_voters_that_all_have_old_disks(
+    cluster: Cluster, role: str
+) -> None:
+    voters = cluster.start_voters()
     keys = StoredKeys(voters[0], key_count=200)
-    replica = cluster.start_replica(*voters)
-    save_checkpoints([replica], keys)
+    node = cluster.start_replica(*voters) if role == "replica" else voters[0]
+    save_checkpoints([node], keys)
     kill_nodes(voters)
     images = [
         shutil.copytree(voter.data_directory, voter.data_directory.with_name(f"image-{index}"))
         for index, voter in enumerate(voters)
     ]
     write_batch(cluster, [voter.start() for voter in voters], keys)
-    replica.wait_until_serving(keys.get_position())
-    assert replica.terminate() == 0
-    kill_nodes(voters)
+    node.wait_until_serving(keys.get_position())
+    kill_nodes(cluster.nodes)
+    later_directory = shutil.copytree(node.data_directory, cluster.directory / "later")
     for voter, image in zip(voters, images, strict=True):
         shutil.rmtree(voter.data_directory)
         image.rename(voter.data_directory)
-    primary = cluster.wait_for_primary([voter.start() for voter in voters])
-    for number in range(2000):
-        primary.execute("HSET", "other", "n", number)
-    preload_failing_reads(cluster, [replica]).hardlink_to(find_file(replica, "log/*.segment"))
+    for voter in voters:
+        voter.start()
+    for voter in voters:
+        wait_until_voting(voter)
+    for _ in range(20):
+        write_batch(cluster, voters, keys)
+    node.kill()
+    shutil.rmtree(node.data_directory)
+    later_directory.rename(node.data_directory)
 
-    replica.spawn()
-    damaged_log_path = replica.data_directory / "log.damaged"
-    wait_until(lambda: damaged_log_path.exists() or not replica.is_running(), "a decision")
+    check_exit(cluster, node)
 
-    assert not damaged_log_path.exists()
+
+def test_keep_an_unreadable_log_whose_last_write_a_voter_on_an_old_disk_lacks(
+    cluster: Cluster,
+) -> None:
+    voter, old = voters = cluster.start_voters((4, 2))
+    StoredKeys(voter, key_count=200)
+    wait_for_convergence(voters)
+    wait_for_stored_leader(voters, cluster.wait_for_primary(voters))
+    old.pause()
+    image = shutil.copytree(old.data_directory, cluster.directory / "image")
+    old.resume()
+
+    def is_acknowledged() -> bool:
+        with suppress(redis.RedisError):
+            return cluster.wait_for_primary(voters).execute("HSET", "last", "field", 1) >= 0
+        return False
+
+    wait_until(is_acknowledged, "the last write")
+    last_index = read_log_rank(voter)[-1]
+    wait_until(lambda: read_synced_index(voter) >= last_index, "the status")
+    kill_nodes(voters)
+    old.start(data_dir=image)
+
+    check_exit(cluster, voter).unlink()
+
+    assert voter.start().wait_until_serving().execute("EXISTS", "last") == 1
+
+
+@pytest.mark.parametrize("pattern", START_PATTERNS)
+def test_keep_the_unreadable_files_of_a_forced_node_from_the_superseded_primary(
+    cluster: Cluster, primary: Node, pattern: str
+) -> None:
+    keys = StoredKeys(primary, key_count=200)
+    forced = cluster.start_replica(primary)
+    save_checkpoints([forced], keys)
+    failure_path = preload_failing_reads(cluster, [forced])
+    forced.kill()
+    primary.pause()
+    forced.start().wait_until_loaded().execute("FAILOVER", "FORCE", "DISCARD")
+    write_batch(cluster, [forced], keys)
+    forced.kill()
+    primary.resume()
+    failure_path.hardlink_to(find_file(forced, pattern))
+
+    wait_for_log_line(forced.spawn(), "the read will be repeated", previous_count=1)
+    failure_path.unlink()
+
+    keys.check_node(forced)
+    assert not list(forced.data_directory.rglob("*.damaged*"))
+
+
+def test_change_no_file_while_all_reads_of_a_log_and_its_state_fail(
+    cluster: Cluster, primary: Node
+) -> None:
+    keys = StoredKeys(primary, key_count=200)
+    replica = cluster.start_replica(primary)
+    save_checkpoints([replica], keys)
+    replica.kill()
+    state_path = replica.data_directory / "consensus.state"
+    state_bytes = state_path.read_bytes()
+    state_path.unlink()
+    # A directory fails each read.
+    state_path.mkdir()
+
+    check_exit(cluster, replica).unlink()
+
+    state_path.rmdir()
+    state_path.write_bytes(state_bytes)
+    keys.check_node(replica.start())
 
 
 def test_keep_an_unreadable_log_from_the_voters_of_another_cluster(
@@ -210,10 +349,8 @@ def test_keep_an_unreadable_log_from_the_voters_of_another_cluster(
     shutil.rmtree(replica.data_directory / "checkpoint")
     (replica.data_directory / "checkpoint.history").unlink(missing_ok=True)
     other_primary, _ = cluster.start_voters([4, 2])
-    preload_failing_reads(cluster, [replica]).hardlink_to(find_file(replica, "log/*.segment"))
 
-    assert replica.spawn(replica_of=other_primary.address).wait_for_exit() != 0
-    assert not list(replica.data_directory.rglob("*.damaged*"))
+    check_exit(cluster, replica, replica_of=other_primary.address)
 
 
 @pytest.mark.parametrize("voter_count", [2, 3])
@@ -285,7 +422,13 @@ def test_start_all_voters_while_one_has_an_unreadable_log_or_state(
 ) -> None:
     voter, *others = voters = cluster.start_voters(shard_counts)
     keys = StoredKeys(voter, key_count=200)
+    wait_for_stored_leader([voter], cluster.wait_for_primary(voters))
     kill_nodes(voters)
+    # A record of the primary's own, such as a calibration, can have reached no other voter.
+    while read_synced_index(voter) > max(map(read_synced_index, others)):
+        write_batch(cluster, [node.start() for node in voters], keys)
+        wait_for_stored_leader([voter], cluster.wait_for_primary(voters))
+        kill_nodes(voters)
     preload_failing_reads(cluster, [voter]).hardlink_to(find_file(voter, pattern))
 
     for node in [*others, voter]:
@@ -321,12 +464,9 @@ def test_keep_an_unreadable_log_whose_writes_an_old_and_a_lagging_voter_lack(
     kill_nodes(voters)
     lagging.start()
     old.start(data_dir=image)
-    failure_path = preload_failing_reads(cluster, [voter])
-    failure_path.hardlink_to(find_file(voter, "log/*.segment"))
 
-    assert voter.spawn().wait_for_exit() != 0
+    check_exit(cluster, voter).unlink()
 
-    failure_path.unlink()
     keys.check_node(voter.start())
 
 

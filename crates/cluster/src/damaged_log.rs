@@ -11,11 +11,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use vecgraft_consensus::{
     ConsensusConfig, StartError, check_state_version, find_log_copy, is_lone_primary,
-    read_cluster_id,
 };
 use vecgraft_disk::{list_file_names, sync_directory};
 use vecgraft_log::{
-    Log, LogError, LogOptions, STATUS_FILE_NAME, is_segment_file_name, read_commit_index,
+    Log, LogError, LogOptions, STATUS_FILE_NAME, is_segment_file_name, read_synced_index,
 };
 use vecgraft_model::NodeAddress;
 use vecgraft_persistence::{Checkpoints, LOG_DIRECTORY};
@@ -57,7 +56,7 @@ impl FileReader<'_> {
             // The node then takes its role from the log.
             let is_log_readable =
                 || Log::open(self.get_log_directory(), self.log_options.clone()).is_ok();
-            if self.has_complete_primary(is_permanent)? || (is_permanent && is_log_readable()) {
+            if is_permanent && is_log_readable() {
                 return Ok(move_aside(&path, &source)?);
             }
             let error = StartError::UnreadableState { path, source };
@@ -84,8 +83,8 @@ impl FileReader<'_> {
                 move_aside(&path, &error)?;
                 return Ok(open_log()?);
             }
-            if self.has_complete_primary(is_permanent)?
-                || (is_permanent && may_fetch() && self.has_log_copy()?)
+            if may_fetch()
+                && (self.has_complete_primary()? || (is_permanent && self.has_log_copy()?))
             {
                 break error;
             }
@@ -99,25 +98,23 @@ impl FileReader<'_> {
         self.directory.join(LOG_DIRECTORY)
     }
 
-    fn has_complete_primary(&self, is_permanent: bool) -> io::Result<bool> {
+    fn has_complete_primary(&self) -> io::Result<bool> {
         let history = self.checkpoints.and_then(Checkpoints::get_history);
-        let history = (history.as_ref()).map(|(lineage, cursor)| (lineage, cursor.position));
-        let cluster_id = read_cluster_id(self.consensus_config);
-        check_replacement(find_complete_primary(
+        let search = find_complete_primary(
             self.config,
-            history,
-            cluster_id,
-            is_permanent,
-        ))
+            self.consensus_config,
+            history.unwrap_or_default(),
+        );
+        check_replacement(search)
     }
 
     fn has_log_copy(&self) -> io::Result<bool> {
         check_replacement(async {
-            let commit_index = read_commit_index(&self.get_log_directory())?;
+            let synced_index = read_synced_index(&self.get_log_directory())?;
             find_log_copy(
                 self.consensus_config,
                 self.config.transport.clone(),
-                commit_index,
+                synced_index,
             )
             .await
         })

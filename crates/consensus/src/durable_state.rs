@@ -4,7 +4,7 @@
 //! what it is. So a log without a state has lost it.
 //!
 //! ```text
-//! file = format_version: u8 | DurableState (postcard) | crc32c(all before): u32le
+//! file = format_version: u8 | DurableState (postcard) | [leader_commit (postcard)] | crc32c(all before): u32le
 //! ```
 
 use crate::addresses::Addresses;
@@ -71,6 +71,11 @@ pub struct DurableState {
     /// headers, and is stored as the former's version.
     #[serde(skip)]
     pub cluster_version: ClusterVersion,
+    /// A commit of the last leader that the node has followed or been, from cluster version 5 on. It is
+    /// read only in place of an unreadable log: unlike `known_commit`, it can be that of a group on old
+    /// disks that the node then leaves.
+    #[serde(skip)]
+    pub leader_commit: Option<KnownCommit>,
 }
 
 /// The fields of `DurableState` that apply again if a moved directory returns to `address`.
@@ -93,7 +98,11 @@ pub struct PendingForce {
 
 impl DurableState {
     pub fn encode(&self) -> Vec<u8> {
-        let body = postcard::to_stdvec(self).expect("encoding into a Vec cannot fail");
+        let body = match &self.leader_commit {
+            Some(commit) => postcard::to_stdvec(&(self, commit)),
+            None => postcard::to_stdvec(self),
+        };
+        let body = body.expect("encoding into a Vec cannot fail");
         let mut bytes = match self.cluster_version {
             ClusterVersion::TEST => [
                 vec![ClusterVersion::TEST.0],
@@ -114,12 +123,18 @@ impl DurableState {
         };
         let cluster_version = ClusterVersion::from_format_version(format_version)
             .map_err(|error| io::Error::new(io::ErrorKind::Unsupported, error))?;
+        let decode_body = |body: &[u8]| {
+            let (state, rest) = postcard::take_from_bytes(body)?;
+            let leader_commit = (!rest.is_empty()).then(|| postcard::from_bytes(rest));
+            postcard::Result::Ok(Self {
+                leader_commit: leader_commit.transpose()?,
+                ..state
+            })
+        };
         let state = match (format_version, cluster_version) {
             (..STATE_VERSION, _) => Ok(ReleasedState::decode(body)?.into()),
-            (_, ClusterVersion::TEST) => {
-                postcard::from_bytes(&ClusterVersion::toggle_test_encoding(body))
-            }
-            _ => postcard::from_bytes(body),
+            (_, ClusterVersion::TEST) => decode_body(&ClusterVersion::toggle_test_encoding(body)),
+            _ => decode_body(body),
         };
         Ok(Some(Self {
             cluster_version,
@@ -180,6 +195,21 @@ impl DurableState {
         };
         self.seen_voters.extend(commit.voters.iter().cloned());
         self.known_commit = Some(commit.clone());
+    }
+
+    /// True if `commit` is to replace `leader_commit`.
+    pub fn needs_leader_commit(&self, commit: &KnownCommit) -> bool {
+        self.cluster_version >= ClusterVersion::V5
+            && self.leader_commit.as_ref().map(KnownCommit::get_session_id)
+                != Some(commit.get_session_id())
+    }
+
+    /// Returns `leader_commit`, unless it lags behind `known_commit`.
+    pub fn into_last_commit(self) -> Option<KnownCommit> {
+        let known = self.known_commit?;
+        let is_current =
+            |commit: &KnownCommit| commit.history == known.history && !commit.precedes(&known);
+        self.leader_commit.filter(is_current).or(Some(known))
     }
 
     /// True if `known_commit` comes after `commit`, in the same history or in a descendant.

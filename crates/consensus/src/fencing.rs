@@ -107,11 +107,13 @@ impl Supervisor {
     }
 
     /// The history of `leadership_id` lacks committed writes of `claimant`. That proves old disks only
-    /// if these voters or their successors have committed the writes, or a force has superseded them.
+    /// if these voters or their successors have committed the writes, if a force has superseded them, or
+    /// if it `ends_leadership_early`: it continues a leadership from before that one's last commit.
     pub async fn fence_group(
         &mut self,
         leadership_id: u64,
         claimant: &PeerState,
+        ends_leadership_early: bool,
     ) -> io::Result<()> {
         let context = self.context.clone();
         let own = context.read_peer_state().await?;
@@ -131,7 +133,8 @@ impl Supervisor {
         // A voter of this group has taken part in its formation with all that it had.
         let is_successor = claimant.history == own.history
             && !own.voters.contains(&claimant.address)
-            && claimant.succeeds_voters_of(&own);
+            && (claimant.succeeds_voters_of(&own)
+                || (ends_leadership_early && own.shares_voter_with(claimant)));
         if !was_followed && !is_successor && !claimant.knows_force_after(&own) {
             return Ok(());
         }

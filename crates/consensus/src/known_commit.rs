@@ -1,8 +1,9 @@
 //! Evidence that a cluster exists, which outlasts a node's log.
 
 use crate::addresses::Addresses;
-use crate::entry::{Header, History, LogId, SessionId, create_log_id};
+use crate::entry::{Header, History, LogId, SessionId, create_log_id, get_generation};
 use crate::membership::{finish_change, list_addresses};
+use crate::peer_state::PeerState;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use vecgraft_model::LogIndex;
@@ -39,6 +40,23 @@ impl KnownCommit {
     pub fn get_rank(&self) -> LogRank {
         let log_id = create_log_id(self.leader.0, self.leader.1, self.index);
         (self.history.id, Some(log_id))
+    }
+
+    /// Returns the session of the entry's leader.
+    pub fn get_session_id(&self) -> SessionId {
+        self.leader.1
+    }
+
+    /// True if the log of `peer` ends in the group that has committed this entry, so that no formation
+    /// lies between. A group on old disks can have the same generation, but has other sessions and
+    /// leaderships. That log is known to share the entries through `shared_index` with this node's.
+    pub fn is_continued_by(&self, peer: &PeerState, shared_index: LogIndex) -> bool {
+        let (term, session_id) = self.leader;
+        let generation = (peer.last_log_id).map(|log_id| get_generation(log_id.leader_id.term));
+        let has_leader = peer.voter_sets.iter().any(|set| set.contains(&session_id));
+        peer.history == Some(self.history)
+            && generation == Some(get_generation(term))
+            && (has_leader || self.index <= shared_index)
     }
 
     /// True if `other` is a later entry of the same cluster.

@@ -1,10 +1,13 @@
 //! What a node that cannot read its log finds out from its state and from the voters, before consensus
 //! starts.
+//!
+//! Invariant: a group that has formed since the last commit in the state is no copy of the log, because
+//! all its disks can be old.
 
 use crate::addresses::Addresses;
 use crate::durable_state::DurableState;
-use crate::known_commit::KnownCommit;
 use crate::message::{Inspection, Response};
+use crate::peer_state::PeerState;
 use crate::status::ConsensusConfig;
 use crate::storage::read_state_file;
 use crate::survey::inspect_address;
@@ -15,47 +18,56 @@ use tokio::runtime::Handle;
 use vecgraft_model::{LogIndex, NodeAddress};
 use vecgraft_transport::Transport;
 
-fn read_known_commit(config: &ConsensusConfig) -> Option<KnownCommit> {
+/// Returns `None` during a force, whose history only the log may have.
+fn read_state(config: &ConsensusConfig) -> Option<DurableState> {
     let bytes = read_state_file(config.directory.as_ref()?).ok()??;
-    DurableState::decode(&bytes).ok()??.known_commit
+    (DurableState::decode(&bytes).ok()?).filter(|state| state.pending_force.is_none())
 }
 
-/// Returns the `PeerState::get_cluster_id` that the state names, if it can be read. Blocks.
-pub fn read_cluster_id(config: &ConsensusConfig) -> Option<u64> {
-    read_known_commit(config).map(|commit| commit.history.cluster_id)
+/// True if `primary`, which a quorum has confirmed, has all that this node can have committed. Its
+/// history includes this node's checkpoint, which ends at `checkpoint_index`, and with
+/// `has_same_leadership` in the leadership of `primary`. Blocks.
+pub fn has_all_commits(
+    config: &ConsensusConfig,
+    primary: &PeerState,
+    checkpoint_index: LogIndex,
+    has_same_leadership: bool,
+) -> bool {
+    read_state(config).is_some_and(|state| match state.into_last_commit() {
+        Some(commit) => commit.is_continued_by(primary, checkpoint_index),
+        // The node has received no entry since its first snapshot.
+        None => has_same_leadership,
+    })
 }
 
-/// Returns another voter with usable data whose log reaches `commit_index` of this node's, or has
-/// superseded it. Blocks.
+/// Returns a voter with usable data that has superseded this node's log, or is of this voter's group
+/// and reaches its `synced_index`. Blocks.
 pub async fn find_log_copy(
     config: &ConsensusConfig,
     transport: Arc<Transport>,
-    commit_index: LogIndex,
+    synced_index: LogIndex,
 ) -> Option<NodeAddress> {
-    let (commit, network) = (
-        read_known_commit(config),
-        TcpNetwork::new(transport, Handle::current()),
-    );
-    let mut addresses: Addresses = (config.voters.iter().chain(&config.seed_addresses))
-        .cloned()
-        .collect();
-    addresses.extend(commit.iter().flat_map(|commit| commit.voters.clone()));
+    let state = read_state(config)?;
+    // Otherwise the uncommitted entries of a deposed leader could pass for this node's.
+    let knows_leader = state.leader_commit.is_some();
+    let commit = state.into_last_commit()?;
+    let network = TcpNetwork::new(transport, Handle::current());
+    let addresses = (config.voters.iter().chain(&config.seed_addresses)).chain(&commit.voters);
+    let mut addresses: Addresses = addresses.cloned().collect();
     addresses.remove(&config.address);
     let has_copy = |node: &Inspection| {
         let peer = &node.state;
-        // A lone primary can have reached that index with other writes, on an old disk.
-        let has_entries = peer.last_index >= commit_index && !peer.is_alone();
-        let is_complete = match &commit {
-            Some(commit) if peer.history == Some(commit.history) => {
-                has_entries && peer.get_log_rank() >= commit.get_rank()
-            }
-            Some(commit) => {
-                peer.holds_entry_of(commit.history.cluster_id)
-                    && peer.supersedes(Some(commit.history))
-            }
-            None => has_entries && peer.voters.contains(&config.address),
-        };
-        is_complete && peer.is_voter && node.may_be_forced && !peer.needs_following
+        let has_entries = knows_leader
+            && peer.voters.contains(&config.address)
+            && commit.is_continued_by(peer, 0)
+            && peer.last_index >= synced_index
+            && peer.get_log_rank() >= commit.get_rank();
+        let is_superseded =
+            peer.holds_entry_of(commit.history.cluster_id) && peer.supersedes(Some(commit.history));
+        (has_entries || is_superseded)
+            && peer.is_voter
+            && node.may_be_forced
+            && !peer.needs_following
     };
     let calls = (addresses.iter()).map(|address| inspect_address(&network, address, None));
     (join_all(calls).await.into_iter()).find_map(|result| match result {

@@ -3,7 +3,9 @@
 use crate::context::Context;
 use crate::control_channels::PING_INTERVAL;
 use crate::fork::record_siblings;
+use crate::known_commit::KnownCommit;
 use crate::session::{Session, TICK_INTERVAL};
+use std::io;
 use std::sync::Arc;
 use tokio::time::{Instant, sleep};
 
@@ -20,9 +22,22 @@ pub async fn monitor_commits(context: Arc<Context>) {
             if !own.ancestry.siblings.is_empty() {
                 context.skipped_positions.write().1 = own.ancestry.skipped_positions;
             }
+            // A failure is repeated too.
+            drop(store_leader_commit(&context, own.known_commit).await);
         }
         sleep(TICK_INTERVAL).await;
     }
+}
+
+/// This is no part of `Context::store_known_commit`, for which a new leadership waits.
+async fn store_leader_commit(context: &Context, commit: Option<KnownCommit>) -> io::Result<()> {
+    let state = context.get_durable_state();
+    if let Some(commit) = commit.filter(|commit| state.needs_leader_commit(commit)) {
+        let session_id = commit.get_session_id();
+        (context.update_durable_state(|state| state.leader_commit = Some(commit))).await?;
+        tracing::info!(session_id, "stored a commit of the leader");
+    }
+    Ok(())
 }
 
 /// Keeps the control channels to the other voters, and to the invited ones, connected.

@@ -30,5 +30,5 @@ pub use retention::Lease;
 pub use segment::is_segment_file_name;
 pub use space::SMALL_SEGMENT_BYTES;
 pub use state::{LogBounds, LogUsage};
-pub use status::{STATUS_FILE_NAME, read_commit_index};
+pub use status::{STATUS_FILE_NAME, read_synced_index};
 pub use vecgraft_disk::StepHook;

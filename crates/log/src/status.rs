@@ -55,10 +55,10 @@ impl Status {
     }
 }
 
-/// Returns a lower bound of the commit index of the log in `directory`, without reading a segment.
-pub fn read_commit_index(directory: &Path) -> Option<LogIndex> {
+/// Returns a lower bound of the synced index of the log in `directory`, without reading a segment.
+pub fn read_synced_index(directory: &Path) -> Option<LogIndex> {
     let bytes = fs_err::read(directory.join(STATUS_FILE_NAME)).ok()?;
-    Status::decode(&bytes).map(|status| status.commit_index)
+    Status::decode(&bytes).map(|status| status.synced_index)
 }
 
 pub(crate) struct StatusFile {

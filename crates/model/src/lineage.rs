@@ -123,6 +123,14 @@ impl Lineage {
         successor.map_or(position, |leadership| leadership.parent_position)
     }
 
+    /// True if `other` ends the last leadership that it shares with this history before this one does, up
+    /// to `position`. Without a force, only old disks make `other` lose commits of its own past.
+    pub fn outlasts_leadership(&self, position: Position, other: &Lineage) -> bool {
+        self.get_cluster_id() == other.get_cluster_id()
+            && other.find_end_of_shared_leadership(Position(u64::MAX), self)
+                < self.find_end_of_shared_leadership(position, other)
+    }
+
     /// Returns the last position that this history up to `position` shares with `other` up to
     /// `other_position`, or `None` if they are of two clusters.
     pub fn find_fork_position(
@@ -275,6 +283,22 @@ mod tests {
             let other = create_lineage(leaderships);
             let position = own.find_fork_position(Position(50), &other, Position(other_position));
             assert_eq!(position, expected.map(Position), "{leaderships:?}");
+        }
+    }
+
+    #[test]
+    fn outlast_a_leadership_only_with_later_commits_of_it() {
+        let own = create_lineage(&[(1, 0, false), (2, 40, false)]);
+        for (leaderships, expected) in [
+            (&[(1, 0, false), (2, 40, false), (3, 49, false)][..], true),
+            (&[(1, 0, false), (3, 39, false)], true),
+            (&[(1, 0, false), (2, 40, false), (3, 50, false)], false),
+            (&[(1, 0, false), (3, 40, false)], false),
+            (&[(1, 0, false)], false),
+            (&[(9, 0, false), (3, 39, false)], false),
+        ] {
+            let outlasts = own.outlasts_leadership(Position(50), &create_lineage(leaderships));
+            assert_eq!(outlasts, expected, "{leaderships:?}");
         }
     }
 

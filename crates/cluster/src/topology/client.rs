@@ -377,7 +377,14 @@ async fn create_view(
 
 impl PrimaryLink {
     /// Tells the primary with `lineage` that it has lost writes. The next probe repeats a claim that fails.
-    async fn send_claim(&mut self, context: &Context, lineage: &Lineage, has_diverged: bool) {
+    /// `diverged_history` is this node's, if it is a branch of the same cluster without a force.
+    async fn send_claim(
+        &mut self,
+        context: &Context,
+        lineage: &Lineage,
+        diverged_history: Option<(Lineage, Position)>,
+    ) {
+        let has_diverged = diverged_history.is_some();
         let status = context.get_consensus_status();
         // Release 0.4.0 compares only the voters, and takes the claim for that of such a replica.
         let voters = match has_diverged && status.role == Role::ReadReplica && !status.is_fenced {
@@ -391,6 +398,8 @@ impl PrimaryLink {
                 nonce: lineage.get_latest_nonce(),
                 voters,
                 state,
+                ends_leadership_early: diverged_history
+                    .map(|(own, position)| own.outlasts_leadership(position, lineage)),
             });
             let poll = Poll {
                 claim,
@@ -435,7 +444,7 @@ impl PrimaryLink {
                 let position = reply.position;
                 let own = context.get_consensus().read_peer_state().await;
                 if own.is_some_and(|own| own.knows_force_after(&primary)) {
-                    self.send_claim(context, &lineage, false).await;
+                    self.send_claim(context, &lineage, None).await;
                 }
                 create_view(context, primary, LogEnd { lineage, position }).await?
             }
@@ -455,8 +464,11 @@ impl PrimaryLink {
                 return Err(PollError::Unconfirmed);
             }
             Some(HistoryRelation::Diverged { fork_position }) => {
-                if history.is_some_and(|(lineage, _)| !view.is_forced_after(&lineage)) {
-                    self.send_claim(context, &view.lineage, true).await;
+                if history
+                    .as_ref()
+                    .is_some_and(|(lineage, _)| !view.is_forced_after(lineage))
+                {
+                    self.send_claim(context, &view.lineage, history).await;
                 }
                 return Err(PollError::Diverged(fork_position));
             }
@@ -473,7 +485,7 @@ impl PrimaryLink {
                 });
             }
             Some(HistoryRelation::OtherCluster) => {
-                self.send_claim(context, &view.lineage, false).await;
+                self.send_claim(context, &view.lineage, None).await;
                 return Err(PollError::OtherCluster);
             }
             Some(HistoryRelation::Superseded { fork_position }) => {

@@ -6,7 +6,8 @@ use futures_util::future::join_all;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::timeout;
-use vecgraft_model::{HistoryRelation, Lineage, NodeAddress, Position};
+use vecgraft_consensus::{ConsensusConfig, has_all_commits};
+use vecgraft_model::{Cursor, HistoryRelation, Lineage, NodeAddress};
 use vecgraft_transport::Service;
 
 /// A silent address delays the first sync of a node without a name by this much.
@@ -53,27 +54,29 @@ pub(super) async fn list_mixed_clusters(config: &NodeConfig) -> Option<Vec<NodeA
     (addresses_by_id.len() > 1).then(|| addresses_by_id.into_values().collect())
 }
 
-/// Returns a primary that has all writes that this node can have committed. `history` is that of its
-/// checkpoint, and `cluster_id` that in its state. The node must not be running consensus, so that no
-/// quorum includes it. With `trusts_voters`, several voters are taken not to have old disks.
+/// Returns a primary that has all writes that this node can have committed. `own_lineage` and `cursor`
+/// are those of its checkpoint. The node must not be running consensus, so that no quorum includes it.
 pub(crate) async fn find_complete_primary(
     config: &NodeConfig,
-    history: Option<(&Lineage, Position)>,
-    cluster_id: Option<u64>,
-    trusts_voters: bool,
+    consensus_config: &ConsensusConfig,
+    (own_lineage, cursor): (Lineage, Cursor),
 ) -> Option<NodeAddress> {
     let is_complete = |reply: &PrimaryReply| {
-        let lineage = reply.lineage.as_ref()?;
-        if history.is_none() && reply.peer_state.as_ref()?.get_cluster_id()? != cluster_id? {
-            return None;
-        }
-        let (own_lineage, position) = history.unwrap_or((lineage, Position(0)));
-        // A leadership that has begun since the checkpoint may have done so on old disks.
-        let has_kept_running =
-            history.is_some() && own_lineage.get_latest_nonce() == lineage.get_latest_nonce();
-        let is_prefix = own_lineage.compare_history(position, lineage) == HistoryRelation::Prefix;
+        let (lineage, primary) = (reply.lineage.as_ref()?, reply.peer_state.as_ref()?);
         reply.confirmed_index?;
-        Some(is_prefix && (has_kept_running || (trusts_voters && reply.voters.len() > 1)))
+        let has_same_leadership =
+            own_lineage.get_latest_nonce() == Some(lineage.get_latest_nonce()?);
+        let is_prefix =
+            own_lineage.compare_history(cursor.position, lineage) == HistoryRelation::Prefix;
+        Some(
+            is_prefix
+                && has_all_commits(
+                    consensus_config,
+                    primary,
+                    cursor.log_index,
+                    has_same_leadership,
+                ),
+        )
     };
     let mut addresses = list_flag_addresses(config);
     // The second round asks the primaries that the first has named.

@@ -96,7 +96,7 @@ impl Process {
         };
         let own_state = self.get_consensus().read_peer_state().await;
         if own_state.is_some_and(|state| state.knows_force_after(&primary)) {
-            self.send_claim(leader.clone(), leadership_id).await;
+            self.send_claim(leader.clone(), leadership_id, false).await;
         }
         let replaces_old_disk = self
             .get_consensus()
@@ -135,9 +135,10 @@ impl Process {
             .get_local_history()
             .map(|(lineage, position)| view.relate_history(lineage, position));
         if let Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster) = relation {
-            let (lineage, _) = own.get_local_history()?;
+            let (lineage, position) = own.get_local_history()?;
             if !view.is_forced_after(lineage) && !self.has_defect(Defect::ForgetFormerVoters) {
-                self.send_claim(leader, leadership_id).await;
+                let is_early = lineage.outlasts_leadership(position, &view.lineage);
+                self.send_claim(leader, leadership_id, is_early).await;
             }
             return None;
         }
@@ -152,10 +153,19 @@ impl Process {
     }
 
     /// As in the node, only a leader that a quorum confirms after the poll has lost writes.
-    async fn send_claim(&self, leader: Weak<Process>, leadership_id: u64) -> Option<()> {
+    async fn send_claim(
+        &self,
+        leader: Weak<Process>,
+        leadership_id: u64,
+        ends_leadership_early: bool,
+    ) -> Option<()> {
         let claimant = self.get_consensus().read_claimant_state().await?;
         confirm_commit_index(leader.upgrade()?).await?;
-        (leader.upgrade()?.get_consensus()).report_lost_writes(leadership_id, claimant);
+        (leader.upgrade()?.get_consensus()).report_lost_writes(
+            leadership_id,
+            claimant,
+            ends_leadership_early,
+        );
         Some(())
     }
 

@@ -7,7 +7,7 @@ use super::world::World;
 use crate::entry::{LogId, SessionId, get_generation};
 use crate::membership::{is_joint, is_write_quorum, list_address_sets};
 use crate::storage::EntryLog;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
@@ -52,13 +52,16 @@ fn find_intact_majority(world: &World) -> Option<Vec<usize>> {
     is_majority.then(|| intact.values().map(|process| process.node).collect())
 }
 
-/// True if one of `nodes` lacks an entry that all the others have purged or lack too.
-fn needs_snapshot(world: &World, nodes: &[usize]) -> bool {
+/// Returns those of `nodes` that lack an entry that all the others have purged or lack too.
+fn list_nodes_behind(world: &World, nodes: &[usize]) -> Vec<usize> {
     let bounds: Vec<_> = (nodes.iter().map(|node| world.disks[*node].get_bounds())).collect();
     let commit_index = bounds.iter().map(|bounds| bounds.commit_index).max();
     let current = (bounds.iter()).filter(|bounds| Some(bounds.last_index) >= commit_index);
     let first_index = current.map(|bounds| bounds.first_index).min();
-    (bounds.iter()).any(|bounds| Some(bounds.commit_index.max(1)) < first_index)
+    (nodes.iter().zip(&bounds))
+        .filter(|(_, bounds)| Some(bounds.commit_index.max(1)) < first_index)
+        .map(|(node, _)| *node)
+        .collect()
 }
 
 /// True if a `VOTER ADD` after the entry `log_id` has left `nodes` no majority of the voters.
@@ -78,16 +81,14 @@ fn is_outgrown(world: &World, nodes: &[usize], log_id: Option<LogId>) -> bool {
 }
 
 /// Connects the intact voters if they are a majority, and later crashes all other nodes. The
-/// majority must then acknowledge writes, unless one of them has fallen behind the retained logs.
+/// majority must then acknowledge writes, unless it needs voters that have fallen behind the retained logs.
 pub async fn check_intact_majority(world: &World) {
     let Some(majority) = find_intact_majority(world) else {
         return;
     };
-    let log_id = world
-        .checker
-        .lock()
-        .get_latest_header()
-        .map(|header| header.log_id);
+    let header = world.checker.lock().get_latest_header();
+    let log_id = header.as_ref().map(|header| header.log_id);
+    let voter_count = header.map_or(0, |header| header.membership.voter_ids().count());
     tracing::info!(?majority, "FAULT: connect a majority");
     {
         let mut faults = world.faults.lock();
@@ -99,22 +100,20 @@ pub async fn check_intact_majority(world: &World) {
     }
     // A voter that fetches a snapshot counts as failed until it has rejoined, but its log no longer
     // shows that it was behind.
-    let (crash_time, mut was_behind) = (Instant::now() + draw_duration(0..300), false);
+    let (crash_time, mut nodes_behind) = (Instant::now() + draw_duration(0..300), BTreeSet::new());
     while Instant::now() < crash_time {
-        was_behind |= needs_snapshot(world, &majority);
+        nodes_behind.extend(list_nodes_behind(world, &majority));
         sleep_until(crash_time.min(Instant::now() + POLL_INTERVAL)).await;
     }
-    let is_intact =
-        |node: &usize| find_intact_session(&world.get_process(*node).unwrap()).is_some();
-    let is_rejoining = was_behind && !majority.iter().all(is_intact);
+    nodes_behind.retain(|node| find_intact_session(&world.get_process(*node).unwrap()).is_none());
     let others = world.list_nodes().filter(|node| !majority.contains(node));
     others.for_each(|node| world.crash_node(node));
     let expected_count = world.count_acknowledged() + 3;
     let description = format!("the intact majority {majority:?} acknowledges writes");
     let has_ended = || {
+        nodes_behind.extend(list_nodes_behind(world, &majority));
         world.count_acknowledged() >= expected_count
-            || is_rejoining
-            || needs_snapshot(world, &majority)
+            || 2 * (majority.len() - nodes_behind.len()) <= voter_count
             || is_outgrown(world, &majority, log_id)
     };
     world.wait_until(&description, has_ended).await;

@@ -1,0 +1,15 @@
+# A lone primary on an old disk escaped its fence by adding a voter
+
+**Found by** an independent tester (a model), on storage.
+
+**How it showed.** The primary returned on an old disk, and got a second voter before its replica with later writes returned. The group went on with the old data. By reading the code: if the old primary had also been removed, the replica followed, and kept its writes in `abandoned/`.
+
+**Cause.** A claim counted only if the claimant knew all the group's voters. That protects a correct group that has grown from the replica of a first voter on an old disk, which looks the same by its voters.
+
+**Fix.** The lineages tell the two apart. One process commits all records of a leadership, so the branch that continues it from an earlier position than the other has lost commits. The claimant compares the two ends (`Lineage::outlasts_leadership`), and sends the result in an optional field. The group then stops if the two have a current or former voter in common, which a copy at another address has not. Such a claimant no longer follows for the removal of its voters.
+
+**What remains.** If the disk was copied after the leadership's last record, the two ends are equal. [No rule decides that case](../limits-of-forces-and-old-disks.md#an-old-disk-of-a-stopped-primary-that-adds-a-voter).
+
+**Cost.** A group that has grown from an old disk stops until one node is forced, however long ago that was. Primaries and replicas of 0.4.0 ignore the field.
+
+**Tests.** `tests/failover/test_old_lone_primary.py`, in both directions. The simulation's claims have the field, so its random runs show that it stops no correct group.

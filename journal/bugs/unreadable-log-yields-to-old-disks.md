@@ -1,0 +1,34 @@
+# A node gave up an unreadable log for one that lacked its writes
+
+**Found by** two independent testers (models), on storage and on the core. [The fix of bug 45](unreadable-file-without-primary.md) had introduced it: 0.4.0 exits and loses nothing.
+
+**How it showed.** In each case the only copy of acknowledged writes ended in `log.damaged/`.
+
+1. Several voters returned on old disks. A replica with later writes could not read a segment for 20 s, and followed them.
+2. A forced primary restarted with its former `--replica-of` while the superseded primary still ran. One failed read made it follow.
+3. By reading the code: a voter took another on an old disk for a copy if that lacked only the last write, because the stored commit index lags.
+
+**Cause.** The node guessed. It took several voters for proof against old disks, and its checkpoint for its latest history, although a force or a later leader shows only in the log and the state.
+
+**Fix** (`log_copies.rs`). Voters lose a commit only in a formation, so the node gives up a log only for a group that has not formed since the node's last commit.
+
+- From cluster version 5 on, the state has a commit of the last leader, stored one tick after each change. Before that, the commit of the last change of voters serves beside a primary.
+- The other node must have that history and generation, and either still name that leader's random session, or share a checkpoint that includes the commit. The generation alone proves nothing: two formations on one image get the same.
+- Without a primary, only a voter gives up its log, and the other voter must reach the last index that it has fsynced.
+- An unreadable state proves nothing, and neither does one with a pending force. A lone primary never gives up its log.
+
+This also fixes a part of the rest of bug 45: a replica that has followed a restarted lone primary now starts beside it.
+
+**Rejected.** Advancing `known_commit` at each change of the leader needs no new field. But a node would keep the commit of a group on old disks after leaving it, and then veto the formations of the correct voters.
+
+**Cost.** One write of the state on each node after a change of the leader, outside the failover's path. An unreadable state always takes 20 s. These nodes exit again, as in 0.4.0, and need an empty directory:
+
+- a replica that was down while all voters, or the lone primary, restarted;
+- after a crash of all voters, one whose log was the longest;
+- before `UPGRADE FINALIZE`, a voter without a primary, and any node if the voters have all restarted since their last change.
+
+**No fix exists** for the first two without an fsync of a second file for each append. In run 1 the node's segment ends where the others' logs do, or with an uncommitted entry. In run 2 it has one more committed write, and the others have images from before it. Every readable file is equal, because the status follows the segment.
+
+**What remains.** A power loss can leave a voter's status 0.5 s behind, and a kill in the instant after an fsync by that batch. If its log is then unreadable for 20 s, it is a damaged disk of the fault model, and writes of that time are lost if a second voter has an old disk. Wrong bytes have the same effect.
+
+**Tests.** `tests/storage/test_unreadable_files.py`. The first of the exits is its expected failure.
