@@ -100,6 +100,11 @@ impl BatchReply {
         self.has_waited_for_data && matches!(self.end, BatchEnd::Refused(CommandError::Loading(_)))
     }
 
+    /// Returns whether the node has refused for another reason than its load or a holder.
+    pub(super) fn has_stopped_serving(&self) -> bool {
+        !self.has_waited_for_data && matches!(self.end, BatchEnd::Refused(CommandError::Loading(_)))
+    }
+
     /// Returns the latency that the sender adds to its sample of this reply.
     pub(super) fn get_refusal_cost(&self) -> Duration {
         const REFUSAL_COST: Duration = Duration::from_millis(20);

@@ -216,7 +216,10 @@ impl LinkPool {
             };
             let decision = match event {
                 AttemptEvent::AllSilent => Continue(()),
-                AttemptEvent::Lost => policy.handle_lost_attempt(),
+                AttemptEvent::Lost => {
+                    policy.allow_rerouting(start_time.elapsed());
+                    policy.handle_lost_attempt()
+                }
                 AttemptEvent::Answered(identity, mut reply) => {
                     // It can still be cheaper than an overloaded primary, which has every position.
                     if reply.end == BatchEnd::Behind {
@@ -227,6 +230,9 @@ impl LinkPool {
                         attempts.retain(|attempt| attempt.link.has_all_vectors());
                         has_running_attempt &= !attempts.is_empty();
                         policy.require_all_vectors(start_time.elapsed());
+                    }
+                    if reply.has_stopped_serving() {
+                        policy.allow_rerouting(start_time.elapsed());
                     }
                     reply.has_waited_for_data |= attempt_time > start_time + DATA_WAIT_THRESHOLD;
                     policy.handle_reply(reply, start_time.elapsed())

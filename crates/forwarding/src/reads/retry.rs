@@ -14,6 +14,8 @@ const MAX_POSITION_TIMEOUT: Duration = Duration::from_millis(320);
 pub(super) const PROHIBITIVE_COST: Duration = Duration::from_secs(3600);
 /// Bounds the number of nodes that one read can crash.
 const MAX_LOST_ATTEMPT_COUNT: usize = 8;
+/// The least time for finding another node after one has stopped serving, however long it has had the batch.
+const MIN_REROUTING_TIME: Duration = Duration::from_secs(1);
 /// A further node would be overloaded too, and each attempt adds to the load.
 const MAX_OVERLOAD_COUNT: usize = 2;
 
@@ -30,6 +32,8 @@ pub(super) struct RetryPolicy {
     /// A node has reached no holder, so others without all vectors may not either.
     pub needs_all_vectors: bool,
     lost_count: usize,
+    /// How often `MIN_REROUTING_TIME` has raised `timeout`.
+    extension_count: usize,
     overload_count: usize,
     last_error: Option<CommandError>,
 }
@@ -43,6 +47,7 @@ impl RetryPolicy {
             behind_cost: Duration::ZERO,
             needs_all_vectors: false,
             lost_count: 0,
+            extension_count: 0,
             overload_count: 0,
             last_error: None,
         }
@@ -52,6 +57,14 @@ impl RetryPolicy {
     pub fn require_all_vectors(&mut self, elapsed: Duration) {
         self.needs_all_vectors = true;
         self.timeout = self.timeout.max(elapsed + ROUTING_TIMEOUT);
+    }
+
+    /// Call it before handling a lost attempt, or a reply for which `has_stopped_serving` holds.
+    pub fn allow_rerouting(&mut self, elapsed: Duration) {
+        let timeout = elapsed + MIN_REROUTING_TIME;
+        if timeout > self.timeout && self.extension_count < MAX_LOST_ATTEMPT_COUNT {
+            (self.timeout, self.extension_count) = (timeout, self.extension_count + 1);
+        }
     }
 
     pub fn handle_reply(&mut self, reply: BatchReply, elapsed: Duration) -> RetryDecision {
@@ -159,6 +172,32 @@ mod tests {
         };
         assert!(is_waiting(3, false) && !is_waiting(4, false));
         assert!(is_waiting(30, true) && !is_waiting(31, true));
+    }
+
+    fn refuse_as_stopped(policy: &mut RetryPolicy, elapsed: Duration) -> RetryDecision {
+        let reply = create_reply(BatchEnd::Refused(CommandError::Loading(String::new())));
+        assert!(reply.has_stopped_serving());
+        policy.allow_rerouting(elapsed);
+        policy.handle_reply(reply, elapsed)
+    }
+
+    #[test]
+    fn reroute_an_old_read_whose_nodes_stop_in_turn() {
+        let mut policy = create_policy();
+        for elapsed in [4, 8, 12].map(Duration::from_secs) {
+            assert!(refuse_as_stopped(&mut policy, elapsed).is_continue());
+            let reply = create_reply(BatchEnd::Behind);
+            assert!(
+                (policy.handle_reply(reply, elapsed + Duration::from_millis(20))).is_continue()
+            );
+        }
+    }
+
+    #[test]
+    fn end_below_the_timeout_of_clients_if_all_nodes_refuse() {
+        let mut policy = create_policy();
+        let mut times = (0..45).map(|index| index * Duration::from_millis(100));
+        assert!(times.any(|elapsed| refuse_as_stopped(&mut policy, elapsed).is_break()));
     }
 
     #[test]
