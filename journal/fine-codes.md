@@ -86,4 +86,10 @@ vectors that the codes cannot tell apart at all, that group had 0.935. No count 
 ties with a variant of itself is repeated too.
 
 A range is repeated if it expects to miss 0.75 matches and 2% of all, as when its radius lies among variants. A bound of 1% would send a large part of the ordinary `SQ4` ranges to the vectors, by calculation, and 0.4.0
-promises that a replica answers those without a holder. They still compare the radius with the inexact distance.
+promises that a replica answers those without a holder.
+
+## A margin for the radius
+
+Ordinary `SQ4` ranges [missed 1.3%](bugs/fine-codes-miss-range-matches.md), and returned as many vectors from beyond the radius. The vectors would decide both, but a replica without a holder has none, and a
+fallback only there would end identical answers. So a fine distance within one standard deviation beyond the radius counts as the radius. With normal errors that leaves 0.21 of the misses, and
+half a deviation would leave 0.5, too near the promise once the graph's misses are added. The clamp is in the source of distances, so documents that change during a search and a negated term get the same rule.

@@ -187,23 +187,26 @@ def test_order_the_variants_of_a_product_by_their_vectors_from_the_first_query(
     assert get_vector_info(primary)["uses_fine_codes"]
 
 
-@pytest.mark.xfail(reason="the radius is compared with inexact distances", strict=False)
-def test_find_99_percent_of_a_range_with_fine_codes(primary: Node) -> None:
+@pytest.mark.parametrize("metric", ["COSINE", "IP"])
+def test_find_99_percent_of_a_range_with_fine_codes(primary: Node, metric: str) -> None:
     model = EmbeddingModel(DIMENSION, 1)
-    vectors, queries = model.generate_vectors(ROW_COUNT), model.generate_vectors(300)
-    create_index(primary, "SQ4")
+    vectors, queries = model.generate_vectors(ROW_COUNT), model.generate_vectors(1000)
+    create_index(primary, "SQ4", metric)
     write_rows(primary, vectors, range(ROW_COUNT))
     wait_for_fine_codes(primary)
 
-    found_count = 0
-    for query in queries:
-        distances = 1 - vectors.astype(np.float64) @ query
+    found_count = hit_count = 0
+    for query, distances in zip(queries, 1 - queries @ vectors.T, strict=True):
         rows = np.argsort(distances)[:11]
-        term = f"@v:[VECTOR_RANGE {distances[rows[9:]].mean()} $q]"
-        options = ["NOCONTENT", "LIMIT", 0, 100, "PARAMS", 2, "q", encode_vector(query)]
-        _, *keys = primary.execute("FT.SEARCH", "i", term, *options)
-        found_count += len({int(key[2:]) for key in keys} & set(rows[:10]))
+        radius = distances[rows[9:]].mean()
+        command = build_knn_command(100, query)
+        command[3] = f"@v:[VECTOR_RANGE {radius} $q]=>{{$YIELD_DISTANCE_AS: s}}"
+        answer = parse_answer(primary.execute(*command))
+        assert np.float32(max(answer.get_distances())) <= radius
+        found_count += len({int(key[2:]) for key in answer.keys} & set(rows[:10]))
+        hit_count += len(answer.keys)
     assert found_count >= 0.99 * 10 * len(queries)
+    assert found_count >= 0.95 * hit_count
 
 
 def test_rank_by_the_vectors_in_an_exact_search(cluster: Cluster, primary: Node) -> None:

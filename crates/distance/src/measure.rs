@@ -33,6 +33,17 @@ pub fn convert_to_score(metric: Metric, distance: f32) -> f32 {
     }
 }
 
+/// Inverts [`convert_to_score`]. The score of the result is at most `score`.
+pub fn convert_to_distance(metric: Metric, score: f32) -> f32 {
+    match metric {
+        Metric::InnerProduct if convert_to_score(metric, score - 1.0) > score => {
+            (score - 1.0).next_down()
+        }
+        Metric::InnerProduct => score - 1.0,
+        Metric::L2 | Metric::Cosine => score,
+    }
+}
+
 /// Returns an upper bound for the distances whose scores are at most `score`.
 pub fn compute_max_distance(metric: Metric, score: f32) -> f32 {
     match metric {

@@ -9,7 +9,7 @@ use crate::view::{RowLayout, RowSets};
 use bytes::Bytes;
 use smallvec::SmallVec;
 use std::sync::{Arc, OnceLock};
-use vecgraft_distance::convert_to_score;
+use vecgraft_distance::{FineDistance, convert_to_distance, convert_to_score};
 use vecgraft_filter::{CompiledFilter, Expansions, FilterIndex, Scorer, find_field_index};
 use vecgraft_graph::FineDistances;
 use vecgraft_model::*;
@@ -34,12 +34,25 @@ pub(crate) struct VectorClause {
     pub effort_model: EffortModel,
     /// Set if these replace the exact distances.
     pub fine_distances: Option<FineDistances>,
+    /// `None` in a KNN clause.
+    pub radius: Option<f32>,
 }
 
 impl VectorClause {
     /// Returns the value that a reply holds for `distance`, and that a radius limits.
     pub fn compute_score(&self, distance: f32) -> f32 {
         convert_to_score(self.table.options.metric, distance)
+    }
+
+    /// Returns the distance that the search uses for `fine`. Within one standard deviation beyond the radius
+    /// it is the radius, so a range misses a fifth as many matches: see `journal/fine-codes.md`.
+    pub fn clamp_fine_distance(&self, fine: FineDistance) -> f32 {
+        let scores =
+            self.compute_score(fine.distance - fine.deviation)..self.compute_score(fine.distance);
+        match self.radius.filter(|radius| scores.contains(radius)) {
+            Some(radius) => convert_to_distance(self.table.options.metric, radius),
+            None => fine.distance,
+        }
     }
 }
 
@@ -118,13 +131,17 @@ impl SearchPlan {
         };
         let mut clauses = SmallVec::<[VectorClause; 1]>::new();
         for range in filter.get_ranges() {
-            clauses.push(bind_clause(
+            let clause = bind_clause(
                 &state,
                 index,
                 range.field_index,
                 &range.vector,
                 &range.score_field,
-            )?);
+            )?;
+            clauses.push(VectorClause {
+                radius: Some(range.radius),
+                ..clause
+            });
         }
         if let Some(knn) = &request.knn {
             let field_index = find_field_index(definition, &knn.attribute)?;
@@ -373,5 +390,6 @@ fn bind_clause(
         score_alias: score_alias.clone(),
         effort_model: state.get_effort_model(table),
         fine_distances: None,
+        radius: None,
     })
 }

@@ -10,7 +10,7 @@ use crate::{Interruption, Search};
 use candidates::Candidates;
 use hashbrown::HashMap;
 use roaring::RoaringBitmap;
-use vecgraft_distance::compute_max_distance;
+use vecgraft_distance::{compute_max_distance, convert_to_distance};
 use vecgraft_filter::RangeClause;
 use vecgraft_graph::{Escalation, Graph, Neighbor, RequiredScan, SearchGoal, SearchQuery};
 use vecgraft_model::{CommandError, Filter, TableId};
@@ -53,6 +53,8 @@ impl Search<'_> {
             };
             let (mut match_count, mut others) = (0, Vec::new());
             let mut collector = NearestCollector::new(&mut others, JUDGED_NODE_COUNT);
+            let metric = clause.table.options.metric;
+            let radius_distance = convert_to_distance(metric, range.radius);
             let mut add_neighbor = |neighbor: Neighbor| {
                 if clause.compute_score(neighbor.distance) <= range.radius
                     && match_count <= MAX_RANGE_MATCH_COUNT
@@ -62,7 +64,9 @@ impl Search<'_> {
                     if let Some(document_id) = clause.table.get_label(neighbor.node) {
                         matches.distances.insert(document_id, neighbor.distance);
                     }
-                } else if clause.fine_distances.is_some() {
+                }
+                // This includes the matches whose fine distances were clamped to the radius.
+                if clause.fine_distances.is_some() && neighbor.distance >= radius_distance {
                     collector.add_neighbor(neighbor);
                 }
             };
@@ -76,7 +80,7 @@ impl Search<'_> {
             }
             collector.discard_far_neighbors();
             others.sort_unstable_by_key(|neighbor| neighbor.node);
-            let max_distance = compute_max_distance(clause.table.options.metric, range.radius);
+            let max_distance = compute_max_distance(metric, range.radius);
             self.check_fine_range(clause, &others, max_distance, match_count)?;
             match is_row_field {
                 true => matches.rows[NODE_PARTITION_INDEX] = matches.nodes.clone(),

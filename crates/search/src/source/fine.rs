@@ -89,7 +89,7 @@ impl Search<'_> {
     }
 
     /// Interrupts the search if the fine codes of the next range, whose clause is `clause`, cannot tell
-    /// its `match_count` matches from the `others` beyond `max_distance`.
+    /// its `match_count` matches from those of `others` whose fine distances are beyond `max_distance`.
     pub(crate) fn check_fine_range(
         &mut self,
         clause: &VectorClause,
@@ -97,7 +97,8 @@ impl Search<'_> {
         max_distance: f32,
         match_count: usize,
     ) -> Result<(), Interruption> {
-        let others = self.measure_fine_distances(clause, others)?;
+        let mut others = self.measure_fine_distances(clause, others)?;
+        others.retain(|fine| Some(clause.compute_score(fine.distance)) > clause.radius);
         match is_range_reliable(&others, max_distance, match_count) {
             true => Ok(()),
             false => Err(Interruption::NeedsVectors(self.ranges.len())),

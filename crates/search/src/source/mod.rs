@@ -39,7 +39,7 @@ pub(crate) fn measure_vectors(
             (table, fine_distances),
             node_slots,
             false,
-            |index, fine| distances[index] = fine.distance,
+            |index, fine| distances[index] = clause.clamp_fine_distance(fine),
         );
     }
     measure_current_vectors(store, clause, query, node_slots, buffer, distances)?;
@@ -74,7 +74,7 @@ pub(crate) fn measure_changed_vectors(
             (table, fine_distances),
             node_slots,
             true,
-            |index, fine| distances[index] = fine.distance,
+            |index, fine| distances[index] = clause.clamp_fine_distance(fine),
         );
     }
     let absent = undo.visit_local_vectors(table, node_slots, buffer, |index, vector| {
