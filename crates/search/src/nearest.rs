@@ -80,6 +80,7 @@ impl Search<'_> {
                     SearchQuery {
                         pinned,
                         checks_hits: traversal.checks_hits && may_check_hits,
+                        uses_former_costs: !may_check_hits,
                         ..traversal
                     },
                 )

@@ -183,6 +183,7 @@ mod tests {
         checks_hits: false,
         caller_judges_hits: false,
         required_scan: None,
+        uses_former_costs: false,
         excluded: None,
         pinned: None,
     };

@@ -104,6 +104,8 @@ pub struct SearchQuery<'a> {
     /// With `checks_hits`, the search only continues from the cells, and the caller uses `Graph::judge_hits`.
     pub caller_judges_hits: bool,
     pub required_scan: Option<RequiredScan>,
+    /// Whether a filtered search chooses its method as version 0.4.0 does, so that calibration measures that.
+    pub uses_former_costs: bool,
     /// A node that `search` treats as absent, to measure recall with a stored vector as the query.
     pub excluded: Option<SlotIndex>,
     /// The version of the graph to search. Without one, the search may see later deltas in part.

@@ -4,6 +4,7 @@ mod audit;
 mod between_clusters;
 mod cells;
 mod churn_cost;
+mod clustered_matches;
 mod clusters;
 mod filtered;
 mod fine_codes;

@@ -30,6 +30,11 @@ const MIN_SHORT_CODE_COUNT: f64 = 5.0;
 /// It verifies and merges several nodes for each candidate that it keeps.
 const CANDIDATE_COST: f64 = 25.0;
 
+/// The costs of version 0.4.0: a distance in a traversal, a listed entry, and a cell search for each unit of its work.
+const FORMER_TRAVERSAL_COST: f64 = 2.0;
+const FORMER_LISTED_ENTRY_COST: f64 = 0.06;
+const FORMER_COST_PER_ROOT: f64 = 160.0;
+
 /// At the reference effort, a cell search typically reads this many times √matches. Its first test of
 /// convergence follows the second multiple.
 const TYPICAL_MATCHES_PER_ROOT: f64 = 200.0;
@@ -83,9 +88,11 @@ impl SearchQuery<'_> {
         live_count: u32,
         check_count: usize,
     ) -> Option<usize> {
-        let distance_cost = TRAVERSAL_COST_PER_ROOT
-            * f64::from(compute_power(live_count as f32, 8))
-            * (1.0 + CHECK_COST_FRACTION * check_count as f64);
+        let unchecked_cost = match self.uses_former_costs {
+            true => FORMER_TRAVERSAL_COST,
+            false => TRAVERSAL_COST_PER_ROOT * f64::from(compute_power(live_count as f32, 8)),
+        };
+        let distance_cost = unchecked_cost * (1.0 + CHECK_COST_FRACTION * check_count as f64);
         let min_count = self.get_beam_width() as f64
             * DISTANCES_PER_WIDTH[usize::from(self.distance_margin == 0.0)];
         Some(code_count / distance_cost)
@@ -97,6 +104,23 @@ impl SearchQuery<'_> {
     fn compute_cell_work(&self, size: &FilterSize) -> f64 {
         let relative_width = self.get_beam_width() as f64 / REFERENCE_EFFORT;
         (size.match_count * relative_width.sqrt()).sqrt()
+    }
+
+    /// Returns the costs of a cell search and of a scan in version 0.4.0.
+    fn estimate_former_costs(
+        &self,
+        size: &FilterSize,
+        cell_count: usize,
+        page_count: f64,
+    ) -> (f64, f64) {
+        let typical_cost = FORMER_COST_PER_ROOT * self.compute_cell_work(size);
+        let selection_cost =
+            (size.check_count + 1) as f64 * page_count + size.selected_count - size.match_count;
+        let read_fraction = (typical_cost / size.match_count).min(1.0);
+        (
+            cell_count as f64 + typical_cost + selection_cost * read_fraction,
+            size.match_count + FORMER_LISTED_ENTRY_COST * size.listed_count,
+        )
     }
 
     /// Returns the matches that a cell search reads before its first test of convergence.
@@ -139,6 +163,10 @@ impl Graph {
         let fixed_cost =
             code_cost * cell_count as f64 + CANDIDATE_COST * query.get_scan_width() as f64;
         let cell_cost = fixed_cost + all_cells_cost * read_fraction.min(1.0);
+        let (cell_cost, scan_cost) = match query.uses_former_costs {
+            true => query.estimate_former_costs(size, cell_count, page_count),
+            false => (cell_cost, scan_cost),
+        };
         let has_cells = view.codes.is_some() && cell_count > 0;
         let uses_cells = has_cells && cell_cost < scan_cost;
         let cost = if uses_cells { cell_cost } else { scan_cost };
@@ -146,9 +174,11 @@ impl Graph {
         let match_rank = result_count + MAX_RANK_DEVIATIONS * result_count.sqrt();
         let max_rank =
             (match_rank * live_count / size.match_count).max(MAX_RANK_PER_RESULT * result_count);
+        let node_count = live_count + f64::from(view.header.counts.dead_count);
         let create_limits = |max_distance_count| TraversalLimits {
             max_distance_count,
             max_result_rank: max_rank as usize,
+            selectivity: Some((size.match_count / node_count).min(1.0)),
         };
         let budget =
             query.compute_traversal_budget(cost, view.header.counts.live_count, size.check_count);

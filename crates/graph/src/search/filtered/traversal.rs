@@ -22,6 +22,13 @@ const MIN_REMAINING_FRACTION: f64 = 0.5;
 /// A traversal that has crossed a gap gives weak evidence that no nearer node is left. Another method
 /// replaces it unless that costs more than this many times as much.
 const GAP_COST_FACTOR: f64 = 8.0;
+/// A filter depends on the vectors if the number of expanded nodes that it accepts is this many standard
+/// deviations from the expected one.
+const MAX_ACCEPTANCE_DEVIATIONS: f64 = 3.0;
+/// It rejects most neighbors of the query if the rank of the last result exceeds this multiple of `result_count`.
+const MIN_SPARSE_RANK_FACTOR: usize = 2;
+/// Its traversal is then abandoned after this multiple of the beam width for that rank.
+const MAX_EASY_WIDTH_FACTOR: usize = 2;
 
 /// When a filtered traversal ends without a result.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,6 +38,9 @@ pub struct TraversalLimits {
     /// Once its last result has a higher rank among all nodes. Without codes the alternatives cost too
     /// much, so it continues, but no higher rank narrows its distance margin.
     pub max_result_rank: usize,
+    /// Once it is hard, and its filter rejects most neighbors and accepts another fraction of the expanded
+    /// nodes than this one of all nodes.
+    pub selectivity: Option<f64>,
 }
 
 impl From<usize> for TraversalLimits {
@@ -38,6 +48,7 @@ impl From<usize> for TraversalLimits {
         Self {
             max_distance_count,
             max_result_rank: usize::MAX,
+            selectivity: None,
         }
     }
 }
@@ -120,6 +131,23 @@ impl SearchTask<'_> {
         }
     }
 
+    /// Returns whether a hard traversal shows that the matches lie in other clusters than most neighbors of the
+    /// query. Few links lead into those clusters, so the traversal can miss whole ones.
+    fn are_matches_clustered(&self, traversal: &Traversal, ranks: Ranks) -> bool {
+        let (query, expanded_count) = (self.query, traversal.expanded_nodes.len());
+        let is_dependent = |selectivity: f64| {
+            let accepted_count = expanded_count.saturating_sub(traversal.rejected_candidates.len());
+            let expected_count = selectivity * expanded_count as f64;
+            let deviation = (expected_count * (1.0 - selectivity)).sqrt();
+            (accepted_count as f64 - expected_count).abs() > MAX_ACCEPTANCE_DEVIATIONS * deviation
+        };
+        let width = query.scale_to_count(ranks.result_rank).get_beam_width();
+        query.checks_hits
+            && ranks.result_rank > query.result_count.saturating_mul(MIN_SPARSE_RANK_FACTOR)
+            && expanded_count > width.saturating_mul(MAX_EASY_WIDTH_FACTOR)
+            && self.limits.selectivity.is_some_and(is_dependent)
+    }
+
     fn should_abandon(&self, traversal: &Traversal, ranks: Ranks, ending: Ending) -> bool {
         let (beam, width) = (&traversal.beam, self.query.get_beam_width());
         let (remaining_factor, rank) = match ending {
@@ -138,7 +166,8 @@ impl SearchTask<'_> {
                 ((factor - 1.0).max(MIN_REMAINING_FRACTION), rank)
             }
         };
-        rank > self.limits.max_result_rank && self.view.codes.is_some()
+        (rank > self.limits.max_result_rank || self.are_matches_clustered(traversal, ranks))
+            && self.view.codes.is_some()
             || traversal.distance_count as f64 * remaining_factor
                 > self.limits.max_distance_count as f64
     }
