@@ -15,7 +15,7 @@ use super::beam::Candidate;
 use super::filtered::MemberModel;
 use super::frontier::list_set_bits;
 use super::link_probe::{LinkLists, LinkProbe};
-use super::near_cells::NearCell;
+use super::near_cells::{ClusterCells, NearCell};
 use super::probe::{CodeProbe, Probe};
 use super::task::SearchTask;
 use super::traversal::Traversal;
@@ -24,7 +24,7 @@ use crate::cells::{CellId, OUTLIER_CELL};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
-use vecgraft_distance::{CodeQuery, Measure, find_values_below, run_vectorized};
+use vecgraft_distance::{find_values_below, run_vectorized};
 
 /// The last hits that are compared with each other and with their cells.
 const JUDGED_HIT_COUNT: usize = 10;
@@ -116,28 +116,19 @@ impl PossibleCells {
         centroids: &Centroids,
         hit_cells: &[NearCell],
     ) -> Vec<CellId> {
-        let mut cells = Vec::from_iter(hit_cells.iter().map(|near| u32::from(near.cell)));
-        let (mut compared, mut query, mut lengths) = (Vec::new(), CodeQuery::default(), Vec::new());
+        let (mut clusters, mut compared) = (ClusterCells::default(), Vec::new());
+        (clusters.cells).extend(hit_cells.iter().map(|near| u32::from(near.cell)));
         while compared.len() < MAX_COMPARED_CELL_COUNT
-            && cells.len() < hit_cells.len() + SEEDED_CLUSTER_COUNT
+            && clusters.cells.len() < hit_cells.len() + SEEDED_CLUSTER_COUNT
             && let Some(near) = self.take_nearest()
         {
             compared.push(Reverse(Candidate::new(near.cell.into(), near.distance)));
             let [square, _] = near.compute_squares(probe, centroids, 0.0);
-            query.set_code(centroids.get_code(near.cell.into()), Measure::L2);
-            query.estimate_distances(
-                &cells,
-                |cell| centroids.get_code(cell as usize),
-                &mut lengths,
-            );
-            if !cells.contains(&near.cell.into())
-                && (lengths.iter()).all(|&length| length > MAX_CLUSTER_SQUARE * square)
-            {
-                cells.push(near.cell.into());
-            }
+            clusters.add_distant_cell(centroids, near.cell, MAX_CLUSTER_SQUARE * square);
         }
         self.ordinary.extend(compared);
-        Vec::from_iter(cells[hit_cells.len()..].iter().map(|&cell| cell as CellId))
+        let cells = clusters.cells[hit_cells.len()..].iter();
+        Vec::from_iter(cells.map(|&cell| cell as CellId))
     }
 }
 

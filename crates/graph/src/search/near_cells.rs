@@ -5,13 +5,35 @@ use super::frontier::list_set_bits;
 use super::probe::CodeProbe;
 use crate::cells::CellId;
 use crate::cells::centroids::Centroids;
-use vecgraft_distance::{Measure, find_values_below, run_vectorized};
+use vecgraft_distance::{CodeQuery, Measure, find_values_below, run_vectorized};
 
 /// A cell, and the distance of the query from its centroid.
 #[derive(Clone, Copy)]
 pub(super) struct NearCell {
     pub cell: CellId,
     pub distance: f32,
+}
+
+/// Cells that each stand for another cluster.
+#[derive(Default)]
+pub(super) struct ClusterCells {
+    pub cells: Vec<u32>,
+    query: CodeQuery,
+    squares: Vec<f32>,
+}
+
+impl ClusterCells {
+    /// Adds `cell` if the squared distances of its centroid from those of `cells` exceed `min_square`.
+    pub fn add_distant_cell(&mut self, centroids: &Centroids, cell: CellId, min_square: f32) {
+        let get_code = |cell: u32| centroids.get_code(cell as usize);
+        self.query.set_code(get_code(cell.into()), Measure::L2);
+        (self.query).estimate_distances(&self.cells, get_code, &mut self.squares);
+        if !self.cells.contains(&cell.into())
+            && self.squares.iter().all(|&square| square > min_square)
+        {
+            self.cells.push(cell.into());
+        }
+    }
 }
 
 impl NearCell {
@@ -68,6 +90,12 @@ impl NearCell {
             cell: candidate.get_node() as CellId,
             distance: candidate.get_distance(),
         }
+    }
+
+    /// Returns the radius of the cell, but at least `typical_radius`.
+    pub fn get_outer_radius(self, centroids: &Centroids, typical_radius: f32) -> f32 {
+        (centroids.get_radius(self.cell.into()))
+            .map_or(typical_radius, |own| own.max(typical_radius))
     }
 
     /// Returns the squared Euclidean distances of the centroid and of a hit at `hit_distance`. Under an

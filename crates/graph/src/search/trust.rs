@@ -14,7 +14,7 @@
 use super::beam::Candidate;
 use super::cell_seeds::measure_spread;
 use super::link_probe::{LinkLists, LinkProbe};
-use super::near_cells::NearCell;
+use super::near_cells::{ClusterCells, NearCell};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::task::SearchTask;
 use super::{Neighbor, RowReader, SearchMethod, SearchQuery, SearchScratch};
@@ -58,6 +58,12 @@ const MAX_SCATTERED_HIT_COUNT: usize = 128;
 /// the first, or than the second if its hits are isolated or as near as chance, or the third if the judged
 /// ones are scattered.
 const MAX_EXCESS_PRODUCTS: [f32; 3] = [2.0, 0.9, 1.4];
+/// Among loose clusters, a query with a rare direction is only an *outlier* of its nearest cell, like one in 25
+/// ordinary queries. Its hits are beyond this relative distance, and in squared radii of that cell, the centroid and the
+/// hits are beyond the next two. It scans only among this many nodes, which takes about 1 ms.
+const MIN_OUTLIER_DISTANCE: f32 = 0.4;
+const MIN_OUTLIER_SQUARES: [f32; 2] = [1.2, 1.75];
+const MAX_OUTLIER_NODE_COUNT: u32 = 1 << 19;
 /// A traversal ends early for a scan if its hits are within this spread, as near as chance, and have this product.
 const MAX_EARLY_SPREAD: f32 = 0.7;
 const MAX_EARLY_EXCESS_PRODUCT: f32 = 4.0;
@@ -71,6 +77,14 @@ const MIN_UNUSUAL_DISTANCES: [f32; 2] = [0.18, 0.5];
 const MIN_GAP_MULTIPLE: f32 = 1.9;
 /// A range must find 99% of its matches, which links do only within this relative distance.
 const MAX_RANGE_DISTANCE: f32 = 0.48;
+/// Nor do they if the hits around its radius lie in this many clusters: the matches are then extreme members
+/// of those, and of others that the search has not entered.
+const MIN_RANGE_CLUSTER_COUNT: usize = 3;
+/// In squared radii of a cell: the least distance between two such clusters, and the least radius of such a range.
+const MIN_CLUSTER_SQUARE: f32 = 3.0;
+const MIN_RANGE_SQUARE: f32 = 0.75;
+/// Within this relative distance the vectors have few dimensions, and neighboring cells are as far apart.
+const MIN_RANGE_DISTANCE: f32 = 0.16;
 /// The factors of a widened search: on its beam width and budgets, and on its distance margin.
 const WIDE_EFFORT_FACTOR: u32 = 4;
 const WIDE_DISTANCE_MARGIN_FACTOR: f32 = 1.6;
@@ -141,6 +155,22 @@ struct Observation {
     isolations: [f32; JUDGED_HIT_COUNT],
 }
 
+/// Sorts the distances of `point_count` entry points into `buffers.distances`, and returns their upper quartile.
+/// Unlike the median, that is not among placeholders that are half of the nodes.
+fn measure_background(
+    probe: &mut impl UnbiasedProbe,
+    view: &View,
+    point_count: usize,
+    buffers: &mut TrustBuffers,
+) -> Option<f32> {
+    buffers.nodes.clear();
+    (buffers.nodes).extend(view.get_sampled_points().iter().take(point_count));
+    probe.predict_nodes(buffers, false);
+    let distances = &mut buffers.distances;
+    distances.sort_unstable_by(f32::total_cmp);
+    distances.get(distances.len() * 3 / 4).copied()
+}
+
 /// Returns `None` if `distance`, within which the `hits` lie, is near.
 fn observe_hits(
     probe: &mut impl UnbiasedProbe,
@@ -152,13 +182,7 @@ fn observe_hits(
     let least_distance = probe.find_least_distance(seed, &view.entry_points);
     let (mut relative_distance, node_limit) = (0.0, probe.get_node_limit());
     for count in BACKGROUND_POINT_COUNTS {
-        buffers.nodes.clear();
-        (buffers.nodes).extend(view.get_sampled_points().iter().take(count));
-        probe.predict_nodes(buffers, false);
-        let distances = &mut buffers.distances;
-        distances.sort_unstable_by(f32::total_cmp);
-        // Unlike the median, the upper quartile is not among placeholders that are half of the nodes.
-        let quartile = distances.get(distances.len() * 3 / 4)?;
+        let quartile = measure_background(probe, view, count, buffers)?;
         relative_distance = (distance - least_distance) / (quartile - least_distance);
         if !(MAX_NEAR_DISTANCE..f32::INFINITY).contains(&relative_distance) {
             return None;
@@ -223,6 +247,51 @@ fn measure_hit_cells(
     NearCell::measure_cells(probe, &view.cells.centroids, &cells)
 }
 
+/// Returns whether `is_far` holds for the nearest cell, or `None` if no cell has a centroid.
+fn check_nearest_cell(
+    probe: CodeProbe<'_>,
+    (graph, view): (&Graph, &View),
+    hits: &[Neighbor],
+    is_far: impl Fn(&NearCell) -> bool,
+) -> Option<bool> {
+    // The cells of the hits usually spare the others.
+    match (measure_hit_cells(probe, (graph, view), hits).first()).is_none_or(&is_far) {
+        true => (NearCell::list_nearest(probe, &view.cells.centroids, 1).first()).map(is_far),
+        false => Some(false),
+    }
+}
+
+/// Returns whether those of `hits` that are within `distance_margin` of `radius` lie in separate clusters.
+fn is_range_among_clusters(
+    probe: &mut CodeProbe<'_>,
+    (graph, view): (&Graph, &View),
+    hits: &[Neighbor],
+    (radius, distance_margin): (f32, f32),
+    buffers: &mut TrustBuffers,
+) -> bool {
+    let Some(seed) = hits.first() else {
+        return false;
+    };
+    let least_distance = probe.find_least_distance(seed.node.0, &view.entry_points);
+    let max_distance = radius + distance_margin * (radius - least_distance).max(0.0);
+    let hits = &hits[..hits.partition_point(|hit| hit.distance <= max_distance)];
+    let (centroids, mut clusters) = (&view.cells.centroids, ClusterCells::default());
+    let typical_radius = centroids.estimate_typical_radius();
+    // The nearest cells can mix the extreme members of several clusters, so they come last.
+    for near in measure_hit_cells(*probe, (graph, view), hits).iter().rev() {
+        let cell_radius = near.get_outer_radius(centroids, typical_radius);
+        let cell_square = cell_radius * cell_radius;
+        let [_, range_square] = near.compute_squares(*probe, centroids, radius);
+        if range_square > MIN_RANGE_SQUARE * cell_square {
+            clusters.add_distant_cell(centroids, near.cell, MIN_CLUSTER_SQUARE * cell_square);
+        }
+    }
+    clusters.cells.len() >= MIN_RANGE_CLUSTER_COUNT
+        && measure_background(probe, view, BACKGROUND_POINT_COUNTS[1], buffers).is_some_and(
+            |quartile| radius - least_distance > MIN_RANGE_DISTANCE * (quartile - least_distance),
+        )
+}
+
 impl Observation {
     /// Returns whether `hits` are scattered over distant cells.
     fn are_scattered(
@@ -259,11 +328,26 @@ impl Observation {
             let excesses = (near.compute_squares(probe, centroids, distance)).map(compute_excess);
             excesses[0] * excesses[1] > max_product
         };
-        // The cells of the hits usually spare the others.
-        match (measure_hit_cells(probe, (graph, view), hits).first()).is_none_or(is_far) {
-            true => (NearCell::list_nearest(probe, centroids, 1).first()).map(is_far),
-            false => Some(false),
-        }
+        check_nearest_cell(probe, (graph, view), hits, is_far)
+    }
+
+    /// Returns whether the query of `hits`, which lie within `distance`, is an outlier in a small index.
+    fn is_query_outlier(
+        &self,
+        probe: CodeProbe<'_>,
+        (graph, view): (&Graph, &View),
+        (hits, distance): (&[Neighbor], f32),
+    ) -> bool {
+        let centroids = &view.cells.centroids;
+        let is_far = |near: &NearCell| {
+            let radius = near.get_outer_radius(centroids, centroids.estimate_typical_radius());
+            let squares = near.compute_squares(probe, centroids, distance).into_iter();
+            (squares.zip(MIN_OUTLIER_SQUARES))
+                .all(|(square, factor)| square > factor * radius * radius)
+        };
+        view.header.counts.live_count <= MAX_OUTLIER_NODE_COUNT
+            && self.relative_distance > MIN_OUTLIER_DISTANCE
+            && check_nearest_cell(probe, (graph, view), hits, is_far) == Some(true)
     }
 
     /// Returns whether the query is far from its nearest centroid, and far more so from its hits.
@@ -435,6 +519,12 @@ impl Graph {
         let (judged, buffers) = ((hits, distance), &mut scratch.trust_buffers);
         let mut code_probe =
             (view.codes.as_ref()).map(|codes| scratch.code.create_probe(rows, codes));
+        if let Some((radius, probe)) = radius.zip(code_probe.as_mut())
+            && let limits = (radius, query.distance_margin)
+            && is_range_among_clusters(probe, (self, view), more_hits, limits, buffers)
+        {
+            return Escalation::Scan;
+        }
         let exact_probe = &mut ExactProbe {
             rows,
             vectors,
@@ -491,6 +581,10 @@ impl Graph {
                 && code_probe
                     .is_some_and(|probe| observation.is_query_unusual(probe, &view.cells.centroids))
             || max_product.is_some_and(is_foreign)
+            // The hits of a cell search are far because of its filter.
+            || scratch.work.method != Some(SearchMethod::CellSearch)
+                && code_probe
+                    .is_some_and(|probe| observation.is_query_outlier(probe, (self, view), judged))
         {
             Escalation::Scan
         } else if is_isolated {
