@@ -125,3 +125,44 @@ No replica had all vectors at the end of a run: they arrived at 20 to 27 MB/s.
 
 The primary sent 12 MB/s and used 3.0 to 3.5 cores until 100 replicas served, and 3.1 to 3.6 cores with one. It keeps one connection for each replica's polls.
 Until three replicas have all vectors, each voter also has a connection for each serving replica without them, and one for each of that replica's event loops that has searched.
+
+## Spikes and faults at the peak
+
+`scripts/measure_spikes.py`, at the release. The [marketplace workload](../docs/benchmarking.md#the-marketplace-workload) at 100,000 × 128 with 500 writes/s, on a 32-core AMD EPYC virtual machine without AVX-512, with version 0.4.0.
+The primary has one core, and the first replicas one or two. Their capacity is measured for 2 s before each run. The search effort is still being calibrated, so that figure can be wrong by a third or more,
+and so can every load and ratio that is based on it.
+
+A range covers three runs, and any other figure is one run. In a *disturbed* run the host withheld CPU time: 12 to 20% of what the run used, and 108% in the spikes.
+
+| Case | Target | Result | Disturbed |
+|---|---|---|---|
+| `direct-2`: from serving until all searches are answered at a p99 of 10 ms | 2 s | 0.2 to 0.3 s | No relief |
+| `sentinel-2` | 2 s | 0.3 to 1.3 s | No relief |
+| `router-2`; `router-5` | 2 s | 0.1 to 0.3 s; 0.3 s | 2.1 s; 0.2 s |
+| The write p99 of these four, to that before the spike | 2 | **Missed in 8 of 12 runs:** 1.3 to 2.9 | 2.6 to 3.6 |
+| `overload-direct`; `overload-router`: answers within 250 ms, to the capacity | 0.9 | 0.97; 1.31 | 1.81; 1.15 |
+| `costly-reads`: p99 of the other searches, to normal | 2 | | 0.7 |
+| `pause`; `slow`: failed searches | 0 | 0; 0 | 0; 0 |
+| Their slowest search | 100 ms | **Missed:** 126; 206 ms | 145; 112 ms |
+| `kill`; `cut-off`; `kill-primary`: failed searches | 0 | | 0; **1,056; 3,202** |
+| Their slowest search | 100 ms | | **259; 352; 356 ms** |
+| `holders`: rate of a replica without vectors, to its later one | 0.9 | **Missed:** 0.76 | 0.71 |
+| Its p99, and that once it has them | 10 ms | **Missed:** 24 and 16 ms | 31 and 10 ms |
+| The holder's CPU time for each distance, at 70% load | 0.7 µs | 0.64 µs | 2.8 µs |
+| `cost`: a router's CPU time for each search; added p50 | 25 µs; 0.3 ms | **Missed:** 118 µs; 0.32 ms at 4,800 searches/s | 171 µs; 0.41 ms at 2,500 |
+| `fleet`: five unequal replicas behind a router, to the sum of their rates | 0.9 | | 1.1 |
+
+A ratio above 1 in the overload shows that the capacity was measured too low, so that target is not proven. On a busy Intel Xeon machine the same cases gave 0.69 to 0.84.
+
+The fault cases run four replicas at 70% load, so after the loss of one, a small error of the capacity overloads the others, which then [refuse searches](../docs/overload.md).
+On a quiet machine with a fixed `--ef`, six routed runs of `kill` and `cut-off` failed no search, and their slowest took 29 to 114 ms.
+
+## Failover
+
+`vecgraft bench faults --workload marketplace --rows 300k --only kill-primary,pause-primary --faults 6 --read-replicas 1 --no-partitions --no-disk-mode`, with 128 dimensions. A cell gives the median and the range.
+All nodes shared the machine, whose host withheld CPU time. They took 11,600 of the 15,000 offered writes/s over the run, gaps included.
+
+| The primary | Writes resume after | Target |
+|---|---|---|
+| Is killed | 133 ms (104–172) | 300 ms |
+| Is paused | 1.05 s (1.03–1.12) | 1.5 s |
