@@ -13,7 +13,22 @@
 **Fix.** On such a retry a busy voter costs 100 ms. A primary offers no core for 1 s after a write has waited 20 ms for its plan, if its threads other than searches use 30% of its cores.
 The first version lacked that condition. By reading, a round trip above 100 ms to the voters, or frequent writes that change nothing, would then have sent all routed searches past an idle primary to distant followers.
 
-**What else delays writes then.** A scaled-down spike had 400,000 documents, 3,000 writes/s, a primary on three cores, and two followers of one core that searches saturated. Other programs used the same cores, so only its counters mean anything.
+**Result.** A quiet machine ran a spike of 18,000 searches/s under 10,000 writes/s, with 400,000 documents and a primary of four cores. The commits alternated. The host disturbed the second run of the first.
+
+| | 29da4491 | 92a8620c |
+|---|---|---|
+| Write p99 before the spike, ms | 40; 149; 58 | 39; 37; 87 |
+| At the peak | 84; 195; 275 | 97; 92; 84 |
+| After two replicas were started | 308; 483; 278 | 176; 150; 200 |
+| Timely writes/s then | 7,055 to 9,800 | 10,000 |
+| The primary's routed searches/s then | 78 to 115 | 24 to 47 |
+
+**The limit of twice the value before is still missed**, at 2.3 to 4.5 times. The primary was 2 to 5% idle: `lookahead` took 1.7 cores, graph jobs 0.7, and calibration and the pipeline 0.4 each.
+
+In `bench spike --case overload`, with a primary of one core, the timely answers were 0.86, 1.12 and 0.77 of the capacity before, and 0.87, 0.69 and 0.75 after. The ranges overlap, but a loss is possible. An answer
+cost 10 to 40% more CPU time at the peak, and that primary answered almost nothing. By reading, the calibration after the first queries takes half of its core, and the writes most of the rest.
+
+**What else delays writes then.** Another scaled-down spike had 400,000 documents, 3,000 writes/s, a primary on three cores, and two followers of one core that searches saturated. Other programs used the same cores, so only its counters mean anything.
 
 | Suspect | Finding |
 |---|---|
