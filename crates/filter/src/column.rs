@@ -219,6 +219,7 @@ mod tests {
     fn keep_values_and_grow_in_small_steps_in_any_order() {
         let scattered = Vec::from_iter((1..=100_000).map(|step| step * 7919 % 100_000));
         assert!(fill_and_clear_column(&scattered) <= 9);
+        fill_and_clear_column(&[9, 65_535, 65_545, 131_081, 262_143, 196_617]);
         assert!(fill_and_clear_column(&Vec::from_iter(0..70_000)) <= 9);
         assert!(fill_and_clear_column(&Vec::from_iter((0..4096).map(|step| step * 64))) <= 13);
         assert!(fill_and_clear_column(&Vec::from_iter((0..60_000).chain(240_000..241_000))) <= 10);

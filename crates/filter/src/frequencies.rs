@@ -2,16 +2,20 @@
 //!
 //! The second occurrence of a word in a value is a posting of level 1, the third of level 2, and so on.
 //! So a word that occurs once costs nothing here, and a search reads the rows with high frequencies or
-//! short values without the others.
+//! short values without the others. The first rows that repeat a word are in `RepeatCounts` instead,
+//! and no row of a word is in both.
 
 use crate::column::Column;
+use crate::lazy_index::EmptyIndex;
 use crate::posting_table::{Insertion, PostingTable, Removal};
 use crate::postings::Postings;
+use crate::repeat_counts::RepeatCounts;
 use crate::segment_rows::SEGMENT_ROW_COUNT;
 use crate::term::Term;
 use crate::term_batch::move_repeats;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU8, AtomicU16};
 
 /// Includes level 0, the ordinary postings.
@@ -23,23 +27,44 @@ pub(crate) const MAX_LENGTH: usize = u16::MAX as usize;
 
 #[derive(Default)]
 pub(crate) struct Repeats {
+    pub counts: RepeatCounts,
     /// From level 1 on.
     pub levels: Vec<PostingTable>,
-    /// The occurrences beyond the last level, by the term's hash and the row.
+    /// The occurrences beyond the last level or the highest count, by the term's hash and the row.
     excess_counts: HashMap<(u64, u32), u32>,
 }
 
 impl Repeats {
-    /// Adds one occurrence for each of the sorted `rows`, all of which have the term in level 0.
-    pub fn insert_rows(&mut self, term: &[u8], hash: u64, rows: &mut [u32]) {
-        let mut rows = rows;
+    /// Adds one occurrence for each of the sorted `rows`, all of which have the term in level 0 under
+    /// `number`. Only the first of them may have repeated it already.
+    pub fn insert_rows(&mut self, term: &[u8], hash: u64, number: u32, rows: &mut [u32]) {
+        let has_no_level = || {
+            (self.levels.first()).is_none_or(|own| own.entries.find_number(term, hash).is_none())
+        };
+        let mut counted_length = 0;
+        for run in rows.chunk_by(|left, right| left == right) {
+            let (offset, count) = (run[0] % SEGMENT_ROW_COUNT, run.len() as u32);
+            match (self.counts).add_repetitions(number, offset, count, has_no_level) {
+                None => break,
+                Some(0) => {}
+                Some(count) => *self.excess_counts.entry((hash, run[0])).or_default() += count,
+            }
+            counted_length += run.len();
+        }
+        if counted_length < rows.len() {
+            self.insert_level_rows(term, hash, &mut rows[counted_length..]);
+        }
+    }
+
+    fn insert_level_rows(&mut self, term: &[u8], hash: u64, mut rows: &mut [u32]) {
         for index in 0..LEVEL_COUNT - 1 {
             if index == self.levels.len() {
                 self.levels.reserve_exact(1);
                 self.levels.push(PostingTable::default());
             }
             let distinct_count = move_repeats(rows);
-            let insertion = self.levels[index].insert_rows(term, hash, &rows[..distinct_count]);
+            let (_, insertion) =
+                self.levels[index].insert_rows(term, hash, &rows[..distinct_count]);
             rows = list_remaining_rows(rows, distinct_count, &insertion);
             if rows.is_empty() {
                 return;
@@ -50,7 +75,8 @@ impl Repeats {
         }
     }
 
-    /// Removes one occurrence, if there is one. The caller removes all of a row's together.
+    /// Removes one occurrence that is not in `counts`, if there is one.
+    /// The caller removes all of a row's together.
     pub fn remove_row(&mut self, term: &[u8], hash: u64, row: u32) {
         let remove_row = |level: &mut PostingTable| {
             !matches!(level.remove_row(term, hash, row), Removal::Absent)
@@ -74,10 +100,18 @@ impl Repeats {
     pub fn count_excess_occurrences(&self, term: &Term, row: u32) -> u32 {
         (self.excess_counts.get(&(term.hash, row))).map_or(0, |&count| count)
     }
+}
 
-    pub fn get_memory_bytes(&self) -> usize {
+impl EmptyIndex for Repeats {
+    fn get_empty_index() -> &'static Self {
+        static EMPTY_INDEX: LazyLock<Repeats> = LazyLock::new(Repeats::default);
+        &EMPTY_INDEX
+    }
+
+    fn get_memory_bytes(&self) -> usize {
         let level_bytes = self.levels.iter().map(PostingTable::get_memory_bytes);
-        size_of_val(&self.levels[..])
+        self.counts.get_memory_bytes()
+            + size_of_val(&self.levels[..])
             + level_bytes.sum::<usize>()
             + self.excess_counts.allocation_size()
     }

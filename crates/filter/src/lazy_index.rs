@@ -35,6 +35,7 @@ impl EmptyIndex for NumericIndex {
 }
 
 /// `None` reads as an empty index.
+#[derive(Default)]
 pub(crate) struct LazyIndex<Index>(pub Option<Box<Index>>);
 
 impl<Index: EmptyIndex> LazyIndex<Index> {

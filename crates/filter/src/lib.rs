@@ -30,6 +30,7 @@ mod postings;
 mod predicate;
 mod prefetch;
 mod reader;
+mod repeat_counts;
 mod row_cache;
 mod row_check;
 mod rows;

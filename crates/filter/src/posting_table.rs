@@ -16,7 +16,8 @@ pub(crate) enum Insertion {
 
 pub(crate) enum Removal {
     Absent,
-    Row,
+    /// The term has this number.
+    Row(u32),
     /// The row was the last of the term, which had this number.
     Term(u32),
 }
@@ -36,8 +37,9 @@ impl PostingTable {
     }
 
     /// `rows` must be ascending, distinct and not empty. Only the first may have the term already.
+    /// Also returns the term's number.
     #[inline]
-    pub fn insert_rows(&mut self, term: &[u8], hash: u64, rows: &[u32]) -> Insertion {
+    pub fn insert_rows(&mut self, term: &[u8], hash: u64, rows: &[u32]) -> (u32, Insertion) {
         let number = self.entries.find_number(term, hash).unwrap_or_else(|| {
             self.entry_bytes += count_heap_bytes(term);
             self.entries.insert_term(term, hash)
@@ -47,13 +49,14 @@ impl PostingTable {
         self.entry_bytes -= postings.get_memory_bytes();
         postings.insert_rows(rows);
         self.entry_bytes += postings.get_memory_bytes();
-        match old_count {
+        let insertion = match old_count {
             0 => Insertion::NewTerm,
             _ if postings.get_document_count() == old_count + rows.len() as u64 => {
                 Insertion::NewRows
             }
             _ => Insertion::Repeat,
-        }
+        };
+        (number, insertion)
     }
 
     #[inline]
@@ -69,7 +72,7 @@ impl PostingTable {
         self.entry_bytes -= old_bytes;
         if postings.get_document_count() > 0 {
             self.entry_bytes += postings.get_memory_bytes();
-            return Removal::Row;
+            return Removal::Row(number);
         }
         self.entry_bytes -= count_heap_bytes(term);
         self.entries.remove_term(number, hash);

@@ -5,9 +5,11 @@ use crate::fingerprint::{
     NO_TERM, SEVERAL_TERMS, add_term, compute_fingerprint, find_colliding_hashes,
 };
 use crate::frequencies::{Lengths, Repeats, list_remaining_rows};
+use crate::lazy_index::LazyIndex;
 use crate::posting_table::{Insertion, PostingTable, Removal};
 use crate::postings::Postings;
 use crate::prefetch::LookupStage;
+use crate::repeat_counts::RepeatedRow;
 use crate::segment_rows::SEGMENT_ROW_COUNT;
 use crate::sort_bounds::ValueBounds;
 use crate::stemmer::Stemmer;
@@ -56,7 +58,7 @@ pub(crate) struct TermIndex {
     /// If false, the following fields stay empty.
     pub is_text: bool,
     pub word_orders: WordOrders,
-    pub repeats: Repeats,
+    pub repeats: LazyIndex<Repeats>,
     pub lengths: Lengths,
 }
 
@@ -97,7 +99,16 @@ impl TermIndex {
         (self.table.entries).append_addresses(term.hash, stage, addresses);
     }
 
-    /// Returns the rows that have `term` more than `level` times.
+    /// Returns the postings of `term`, and those of its rows whose repetitions are in no level.
+    #[inline]
+    pub fn find_word(&self, term: &Term) -> Option<(&Postings, &[RepeatedRow])> {
+        let number = self.table.entries.find_number(&term.bytes, term.hash)?;
+        let postings = &self.table.entries.get_entry(number).postings;
+        Some((postings, self.repeats.counts.get_rows(number)))
+    }
+
+    /// Returns the rows that have `term` more than `level` times. Above level 0, it omits the repeated rows
+    /// of `find_word`.
     pub fn find_level(&self, term: &Term, level: usize) -> Option<&Postings> {
         match level {
             0 => self.find_postings(term),
@@ -214,24 +225,38 @@ impl TermIndex {
     fn insert_postings(&mut self, term: &[u8], hash: u64, rows: &mut [u32]) {
         let distinct_count = move_repeats(rows);
         let distinct_rows = &rows[..distinct_count];
-        let insertion = self.table.insert_rows(term, hash, distinct_rows);
+        let (number, insertion) = self.table.insert_rows(term, hash, distinct_rows);
         if matches!(insertion, Insertion::NewTerm) {
             self.vocabulary.push_term(term, hash);
         }
         let repeated_rows = list_remaining_rows(rows, distinct_count, &insertion);
         if self.is_text && !repeated_rows.is_empty() {
-            self.repeats.insert_rows(term, hash, repeated_rows);
+            (self.repeats.0.get_or_insert_default()).insert_rows(term, hash, number, repeated_rows);
         }
     }
 
     /// Removes one occurrence, if there is one. The caller removes all of a document's together.
     fn remove_posting(&mut self, term: &[u8], hash: u64, row: u32) {
-        match self.table.remove_row(term, hash, row) {
-            Removal::Absent => return self.repeats.remove_row(term, hash, row),
-            Removal::Row => {}
+        let (removal, offset) = (
+            self.table.remove_row(term, hash, row),
+            row % SEGMENT_ROW_COUNT,
+        );
+        if let Some(repeats) = &mut self.repeats.0 {
+            match removal {
+                Removal::Absent => repeats.remove_row(term, hash, row),
+                Removal::Row(number) => repeats.counts.remove_row(number, offset),
+                Removal::Term(number) => {
+                    repeats.counts.remove_row(number, offset);
+                    (repeats.counts).remove_term(number, self.table.entries.term_count as u32);
+                }
+            }
+        }
+        match removal {
+            Removal::Absent => return,
+            Removal::Row(_) => {}
             Removal::Term(number) => self.vocabulary.remove_term(number, term, hash),
         }
-        (self.fingerprints).set_value(row % SEGMENT_ROW_COUNT, NO_TERM);
+        self.fingerprints.set_value(offset, NO_TERM);
     }
 
     /// Returns an estimate, in constant time.
@@ -243,5 +268,88 @@ impl TermIndex {
             + self.word_orders.get_memory_bytes()
             + self.repeats.get_memory_bytes()
             + self.lengths.get_memory_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::frequencies::LEVEL_COUNT;
+    use crate::repeat_counts::MAX_COUNT;
+    use rand::prelude::*;
+    use std::collections::BTreeMap;
+
+    /// Adds up what the scorer reads.
+    fn count_occurrences(index: &TermIndex, term: &Term, row: u32) -> u32 {
+        let repeated_rows = index.find_word(term).map_or(&[][..], |word| word.1);
+        let repeated_row =
+            (repeated_rows.iter()).find(|own| own.get_offset() == row % SEGMENT_ROW_COUNT);
+        let level_count = (0..LEVEL_COUNT)
+            .map_while(|level| {
+                index
+                    .find_level(term, level)
+                    .filter(|own| own.contains_row(row))
+            })
+            .count();
+        assert!(repeated_row.is_none() || level_count == 1, "row {row}");
+        level_count as u32
+            + repeated_row.map_or(0, |own| own.get_count())
+            + index.repeats.count_excess_occurrences(term, row)
+    }
+
+    #[test]
+    fn count_the_repetitions_of_rare_and_frequent_words_under_churn() {
+        const ROWS: std::ops::Range<u32> = 2 * SEGMENT_ROW_COUNT - 400..2 * SEGMENT_ROW_COUNT;
+        let (random, mut batch) = (&mut StdRng::seed_from_u64(1), TermBatch::default());
+        let generate_words = |random: &mut StdRng| {
+            BTreeMap::from_iter([2, 8, 100, 100_000].map(|word_count| {
+                let max_count = *[2, 3, 3, 12, 12, 2 * MAX_COUNT].choose(random).unwrap();
+                let word = format!("w{}", random.random_range(0..word_count));
+                (word, random.random_range(1..max_count))
+            }))
+        };
+        let list_words = |words: &BTreeMap<String, u32>| {
+            Vec::from_iter(
+                (words.iter()).flat_map(|(word, &count)| vec![word.clone(); count as usize]),
+            )
+        };
+        let mut index = TermIndex {
+            is_text: true,
+            ..TermIndex::default()
+        };
+        let mut documents = BTreeMap::from_iter(ROWS.map(|row| (row, generate_words(random))));
+        for (&row, words) in &documents {
+            batch.begin_row(row);
+            for word in list_words(words) {
+                batch.push_term(word.as_bytes());
+                if random.random_ratio(1, 20_000) {
+                    index.insert_batch(batch.take_terms(), &|| true);
+                }
+            }
+        }
+        index.insert_batch(batch, &|| true);
+        for round in 0..=10 {
+            for (&row, words) in &mut documents {
+                for (word, &count) in &*words {
+                    let actual = count_occurrences(&index, &Term::new(word.as_bytes()), row);
+                    assert_eq!(actual, count, "round {round}: {word} in {row}");
+                }
+                if round == 10 || random.random_bool(0.5) {
+                    let new_words = (round < 10).then(|| generate_words(random));
+                    let old_words = std::mem::replace(words, new_words.unwrap_or_default());
+                    for (words, is_insert) in [(&old_words, false), (words, true)] {
+                        let create_edit =
+                            |word: &String| PostingEdit::new(word.as_bytes(), row, is_insert);
+                        index.edit_postings(&Vec::from_iter(
+                            list_words(words).iter().map(create_edit),
+                        ));
+                    }
+                }
+            }
+        }
+        let counts = &index.repeats.counts;
+        assert_eq!((counts.level_count, counts.get_memory_bytes()), (0, 0));
+        assert_eq!(index.repeats.levels.len(), LEVEL_COUNT - 1);
+        assert!((index.repeats.levels.iter()).all(|level| level.entries.term_count == 0));
     }
 }

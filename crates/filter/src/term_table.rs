@@ -152,6 +152,7 @@ impl TermTable {
         self.term_count += 1;
         self.reserve_terms(self.term_count);
         if length.is_multiple_of(CHUNK_LENGTH) {
+            self.chunks.reserve_exact(usize::from(length == 0));
             self.chunks.push(Vec::new());
         }
         let chunk = &mut self.chunks[length / CHUNK_LENGTH];

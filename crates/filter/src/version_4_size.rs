@@ -6,10 +6,11 @@
 use crate::index::FilterIndex;
 use crate::posting_table::PostingTable;
 use crate::postings::Postings;
+use crate::repeat_counts::{GROUP_TERM_COUNT, count_levels, list_level_offsets};
 use crate::segment::{FieldIndex, Segment};
 use crate::segment_rows::SEGMENT_ROW_COUNT;
 use crate::sort_bounds::{BLOCK_ROW_COUNT, BlockBounds};
-use crate::term::count_heap_bytes;
+use crate::term::{Term, count_heap_bytes};
 use crate::term_index::TermIndex;
 use crate::term_table::TERM_BYTES;
 
@@ -28,10 +29,14 @@ const MAX_ELEMENTS_PER_VALUE: f64 = 8.0;
 /// The mean capacity of an array for each of its elements.
 const SPARE_FACTOR: f64 = 1.06;
 const MAX_LIST_LENGTH: f64 = 256.0;
+/// A row of a short list, with its spare capacity.
+const LIST_ROW_BYTES: f64 = 5.0;
 const BITMAP_BYTES: f64 = 200.0;
 const CONTAINER_ROW_COUNT: f64 = 65536.0;
 /// The terms of a table that stand for all of them.
 const SAMPLE_COUNT: usize = 32;
+/// The same for the groups of `RepeatCounts`.
+const SAMPLE_GROUP_COUNT: usize = 8;
 
 /// The filter indexes over which release 0.4.0 spreads the rows of one segment.
 #[derive(Clone, Copy)]
@@ -130,6 +135,40 @@ impl Stripes {
             .sum::<f64>()
             + self.estimate_table_bytes(&terms.table, vocabulary_bytes)
             + (levels.map(|level| self.estimate_table_bytes(level, 0.0))).sum::<f64>()
+            + self.estimate_repeat_bytes(terms)
+    }
+
+    /// That release has a term in each level for the rows of `RepeatCounts`.
+    fn estimate_repeat_bytes(self, terms: &TermIndex) -> f64 {
+        let (repeats, counts) = (&terms.repeats, &terms.repeats.counts);
+        let group_count = counts.get_group_count();
+        let sample_count = group_count.min(SAMPLE_GROUP_COUNT);
+        let numbers = (0..sample_count).flat_map(|index| {
+            let group_index = ((2 * index + 1) * group_count / (2 * sample_count)) as u32;
+            group_index * GROUP_TERM_COUNT..(group_index + 1) * GROUP_TERM_COUNT
+        });
+        let (mut byte_count, mut level_count, mut max_level) = (0.0, 0, 0);
+        for number in numbers {
+            let rows = counts.get_rows(number);
+            for level in 1..=count_levels(rows) {
+                let term = &terms.table.entries.get_entry(number).term;
+                let row_count = list_level_offsets(rows, level).count() as f64;
+                let postings = repeats.find_level(&Term::new(term), level);
+                let other_count = postings.map_or(0, Postings::get_document_count) as f64;
+                let copy_count =
+                    self.count_copies(row_count + other_count) - self.count_copies(other_count);
+                byte_count += copy_count * (TERM_BYTES + count_heap_bytes(term)) as f64
+                    + f64::from(row_count > 1.0) * row_count * LIST_ROW_BYTES;
+                (level_count, max_level) = (level_count + 1, max_level.max(level));
+            }
+        }
+        let mean_bytes = match level_count {
+            0 => TERM_BYTES as f64,
+            _ => byte_count / f64::from(level_count),
+        };
+        let added_table_count = max_level.saturating_sub(repeats.levels.len()) as f64;
+        let copy_count = self.count_copies(counts.level_count as f64 / max_level.max(1) as f64);
+        counts.level_count as f64 * mean_bytes + added_table_count * copy_count * TABLE_BYTES
     }
 
     fn estimate_column_bytes(self, value_count: f64, length: f64, value_bytes: usize) -> f64 {

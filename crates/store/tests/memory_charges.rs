@@ -277,8 +277,65 @@ fn index_short_texts_in_a_few_bytes_each_whether_dense_or_sparse() {
     }
 }
 
+/// Returns `used_memory` for the documents of `workload`, in MiB.
+fn measure_used_mib(workload: &Workload, repetition_count: usize) -> u64 {
+    let _lock = MEASUREMENT_LOCK.lock();
+    let (random, mut primary) = (&mut StdRng::seed_from_u64(0), Primary::new(4));
+    primary.write_all(workload.create_indexes());
+    primary.write_all((0..workload.document_count).map(|number| {
+        let mut command = workload.generate_document(number, random);
+        if let WriteCommand::HashSet { fields, .. } = &mut command {
+            (fields.iter_mut())
+                .for_each(|(_, value)| *value = to_bytes(value.repeat(repetition_count)));
+        }
+        command
+    }));
+    primary.store.get_used_bytes() >> 20
+}
+
+fn create_text_workload(field_count: usize, word_count: usize, vocabulary_size: u32) -> Workload {
+    Workload {
+        index_count: 1,
+        shares_prefix: false,
+        kinds: vec![FieldKind::Text],
+        field_count,
+        vector_field_count: 0,
+        value_count: field_count,
+        word_count,
+        vocabulary_size,
+        separator: " ",
+        document_count: 100_000,
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
+fn index_tiny_indexes_in_the_memory_of_release_0_3() {
+    const VERSION_3_MIB: u64 = 49;
+    let workload = Workload {
+        index_count: 500,
+        document_count: 5000,
+        ..create_text_workload(20, 3, 300)
+    };
+    let used_mib = measure_used_mib(&workload, 1);
+    assert!(
+        used_mib <= VERSION_3_MIB * 9 / 8,
+        "known issue: {used_mib} MiB"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn index_repeated_frequent_words_in_the_memory_of_release_0_3() {
+    const VERSION_3_MIB: u64 = 44;
+    let used_mib = measure_used_mib(&create_text_workload(1, 10, 300), 8);
+    assert!(
+        used_mib <= VERSION_3_MIB * 9 / 8,
+        "known issue: {used_mib} MiB"
+    );
+}
+
+#[test]
 fn index_repeated_rare_words_in_about_the_memory_of_single_ones() {
     let [single_bytes, repeated_bytes] = [1, 8].map(|repetition_count| {
         let _lock = MEASUREMENT_LOCK.lock();
@@ -292,7 +349,7 @@ fn index_repeated_rare_words_in_about_the_memory_of_single_ones() {
         primary.store.get_used_bytes()
     });
     assert!(
-        repeated_bytes < 2 * single_bytes,
-        "known issue: each repetition is a term"
+        repeated_bytes < single_bytes * 3 / 2,
+        "{repeated_bytes} against {single_bytes}"
     );
 }

@@ -5,7 +5,7 @@
 
 use crate::segment_rows::SEGMENT_ROW_COUNT;
 
-/// With this many buckets, a key has 16 bits.
+/// With this many buckets, the key of any offset has 16 bits. A few low offsets have fewer buckets.
 const MIN_BUCKET_COUNT: usize = SEGMENT_ROW_COUNT as usize >> u16::BITS;
 /// The buckets are rebuilt when their mean length leaves this range.
 const MIN_MEAN_LENGTH: usize = 4;
@@ -46,8 +46,8 @@ impl<Value: Copy> SparseValues<Value> {
     /// Returns the bucket index and the key of `offset`, and the result of a search for its entry.
     #[inline]
     fn search_entry(&self, offset: u32) -> Option<(usize, u16, Result<usize, usize>)> {
-        let (bucket_index, key) =
-            (!self.buckets.is_empty()).then(|| locate_offset(offset, self.buckets.len()))?;
+        let has_key = (offset >> u16::BITS) < self.buckets.len() as u32;
+        let (bucket_index, key) = has_key.then(|| locate_offset(offset, self.buckets.len()))?;
         let result = self.buckets[bucket_index].binary_search_by_key(&key, |entry| entry.key);
         Some((bucket_index, key, result))
     }
@@ -59,8 +59,9 @@ impl<Value: Copy> SparseValues<Value> {
     }
 
     pub fn set_value(&mut self, offset: u32, value: Value) {
-        if self.length >= MAX_MEAN_LENGTH * self.buckets.len() {
-            self.rebuild_buckets(MIN_BUCKET_COUNT.max(2 * self.buckets.len()));
+        let min_count = ((offset >> u16::BITS) as usize + 1).next_power_of_two();
+        if self.length >= MAX_MEAN_LENGTH * self.buckets.len() || self.buckets.len() < min_count {
+            self.rebuild_buckets(min_count.max(2 * self.buckets.len()));
         }
         let (bucket_index, key, result) = self.search_entry(offset).expect("a bucket must exist");
         let bucket = &mut self.buckets[bucket_index];

@@ -6,7 +6,9 @@
 
 use super::Scorer;
 use crate::frequencies::{LEVEL_COUNT, MAX_LISTED_LENGTH};
+use crate::postings::Postings;
 use crate::reader::{IndexReader, open_segment};
+use crate::repeat_counts::list_level_offsets;
 use crate::rows::RowUnion;
 use roaring::RoaringBitmap;
 use smallvec::SmallVec;
@@ -70,12 +72,21 @@ impl Scorer {
             let (field_index, old_count) = (sources[0].field_index, result.lists.len());
             let index = segment.read_terms(field_index);
             for (source, source_index) in sources.iter().zip(&mut source_indexes) {
-                // In the middle of an update, a level can be longer than the one below.
-                let mut row_count = usize::MAX;
-                let levels =
-                    (0..LEVEL_COUNT).map_while(|level| index.find_level(&source.word, level));
-                for (level, postings) in levels.enumerate() {
-                    row_count = row_count.min(postings.get_document_count() as usize);
+                let Some((postings, repeated_rows)) = index.find_word(&source.word) else {
+                    continue;
+                };
+                let mut row_count = postings.get_document_count() as usize;
+                for level in 0..LEVEL_COUNT {
+                    if level > 0 {
+                        let postings = index.repeats.find_level(&source.word, level);
+                        let level_count = postings.map_or(0, Postings::get_document_count) as usize
+                            + list_level_offsets(repeated_rows, level).count();
+                        // In the middle of an update, a level can be longer than the one below.
+                        row_count = row_count.min(level_count);
+                    }
+                    if row_count == 0 {
+                        break;
+                    }
                     result.lists.push(List {
                         source_index,
                         level,
@@ -177,9 +188,15 @@ impl Scorer {
         for list in &plan.lists {
             if let Some(segment) = open_segment(reader, lists.segment_index) {
                 let source = &self.query.sources[list.source_index];
-                (segment.read_terms(source.field_index))
-                    .find_level(&source.word, list.level)
+                let index = segment.read_terms(source.field_index);
+                (index.find_level(&source.word, list.level))
                     .inspect(|postings| union.add_postings(postings));
+                if list.level > 0
+                    && let Some((_, repeated_rows)) = index.find_word(&source.word)
+                {
+                    list_level_offsets(repeated_rows, list.level)
+                        .for_each(|offset| union.add_list(&[segment.first_row + offset]));
+                }
             }
         }
         for &field_index in (lists.field_indexes.iter()).filter(|_| plan.max_short_length > 0) {

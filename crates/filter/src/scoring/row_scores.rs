@@ -4,8 +4,9 @@ use super::terms::Source;
 use super::{Frequency, Scorer};
 use crate::frequencies::LEVEL_COUNT;
 use crate::reader::{IndexReader, open_segment};
+use crate::repeat_counts::MAX_COUNT;
 use crate::row_check::retain_rows;
-use crate::segment_rows::get_segment_index;
+use crate::segment_rows::{SEGMENT_ROW_COUNT, get_segment_index};
 use crate::term_index::TermIndex;
 use crate::text_terms::list_text_fields;
 use vecgraft_model::ScoreFunction;
@@ -27,7 +28,7 @@ struct TermFrequencies {
 
 impl TermFrequencies {
     fn add_source(&mut self, index: &TermIndex, source: &Source, weight: u64, rows: &[u32]) {
-        let Some(postings) = index.find_postings(&source.word) else {
+        let Some((postings, repeated_rows)) = index.find_word(&source.word) else {
             return;
         };
         postings.find_common_rows(rows, &mut self.level_indexes);
@@ -40,6 +41,20 @@ impl TermFrequencies {
             frequency.count += weight;
             frequency.is_match |= source.is_searched;
             self.level_rows.push(rows[row_index as usize]);
+        }
+        let first_row = rows[0] - rows[0] % SEGMENT_ROW_COUNT;
+        for repeated_row in repeated_rows {
+            let row = first_row + repeated_row.get_offset();
+            if let Ok(position) = self.level_rows.binary_search(&row) {
+                let count = match repeated_row.get_count() {
+                    MAX_COUNT => {
+                        MAX_COUNT + index.repeats.count_excess_occurrences(&source.word, row)
+                    }
+                    count => count,
+                };
+                self.frequencies[self.level_indexes[position] as usize].count +=
+                    weight * u64::from(count);
+            }
         }
         for level in 1..LEVEL_COUNT {
             let find_level = || index.find_level(&source.word, level);

@@ -13,6 +13,8 @@ struct DataShape {
     /// The fields of each document.
     value_count: usize,
     word_count: usize,
+    /// The occurrences of each word in its value.
+    repetition_count: usize,
     vocabulary_size: usize,
     document_count: usize,
     /// The `used_memory` that a node of 0.4.0 with four shards reported for such documents. It omits
@@ -25,6 +27,7 @@ const SPARSE_WORDS: DataShape = DataShape {
     field_count: 200,
     value_count: 10,
     word_count: 1,
+    repetition_count: 1,
     vocabulary_size: 300,
     document_count: 10_000,
     version_4_mib: 29.9,
@@ -42,9 +45,18 @@ const SENTENCES: DataShape = DataShape {
     field_count: 3,
     value_count: 3,
     word_count: 10,
+    repetition_count: 1,
     vocabulary_size: 5000,
     document_count: 5000,
     version_4_mib: 11.3,
+};
+const REPEATED_WORDS: DataShape = DataShape {
+    field_count: 1,
+    value_count: 1,
+    repetition_count: 8,
+    vocabulary_size: 100_000,
+    version_4_mib: 28.7,
+    ..SENTENCES
 };
 const FLAGS: DataShape = DataShape {
     field_count: 20,
@@ -77,7 +89,7 @@ impl DataShape {
         let fields = field_indexes.into_iter().map(|field_index| {
             let words = (0..self.word_count)
                 .map(|_| format!("w{:x}", random.random_range(0..self.vocabulary_size)));
-            let value = Vec::from_iter(words).join(" ");
+            let value = vec![Vec::from_iter(words).join(" "); self.repetition_count].join(" ");
             (to_bytes(format!("f{field_index}")), to_bytes(value))
         });
         WriteCommand::HashSet {
@@ -104,12 +116,18 @@ fn estimate_former_bytes(primary: &Primary) -> u64 {
 
 #[test]
 fn estimate_the_memory_of_the_former_release() {
-    for shape in [SPARSE_WORDS, MOSTLY_EMPTY_FIELDS, SENTENCES, FLAGS] {
+    for shape in [
+        SPARSE_WORDS,
+        MOSTLY_EMPTY_FIELDS,
+        SENTENCES,
+        REPEATED_WORDS,
+        FLAGS,
+    ] {
         let mut primary = shape.create_primary();
         primary.write_all((0..shape.document_count).map(|own| shape.generate_document(own)));
         let estimated_mib = estimate_former_bytes(&primary) as f64 / MIB;
         assert!(
-            (0.95..1.15).contains(&(estimated_mib / shape.version_4_mib)),
+            (1.0..1.1).contains(&(estimated_mib / shape.version_4_mib)),
             "estimated_mib is {estimated_mib}: expected about {}",
             shape.version_4_mib
         );
@@ -123,7 +141,7 @@ fn admit_what_the_former_release_holds_until_the_upgrade_is_finalized() {
     primary.planner = Planner::new();
     let refusal = shape.write_until_refused(&mut primary);
     let key_count = primary.store.get_key_count() as usize;
-    let expected_counts = shape.document_count * 9 / 10..shape.document_count * 23 / 20;
+    let expected_counts = shape.document_count * 19 / 20..shape.document_count * 21 / 20;
     assert!(expected_counts.contains(&key_count), "{key_count}");
     assert_error_contains(refusal, "UPGRADE FINALIZE");
 
