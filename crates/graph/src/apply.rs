@@ -90,6 +90,8 @@ impl Graph {
         let old_digests = delta.get_code_digests().map(|_| self.get_code_digests());
         let deltas = std::slice::from_ref(&delta);
         let (view, recode_steps) = self.prepare_view(deltas)?;
+        let scrubbed_nodes = self.list_scrubbed_slots(&old_view, &delta, &lists);
+        self.update_scrub_digests(&old_view, &scrubbed_nodes, u64::wrapping_sub);
         let read_range = |lists: &[_]| {
             let edits = merge_edits(lists);
             let old_rows = history_bytes.map(|_| self.read_old_rows(&edits));
@@ -112,6 +114,7 @@ impl Graph {
         let nodes = Vec::from_par_iter(ranges.map(|edits| self.rows.apply_edits(edits.iter())));
         let nodes = &mut nodes.concat();
         self.finish_deltas(deltas, nodes, &view, recode_steps, vectors);
+        self.update_scrub_digests(&view, &scrubbed_nodes, u64::wrapping_add);
         nodes.extend(relocated_nodes);
         let refreshed_cells = delta
             .cell_changes

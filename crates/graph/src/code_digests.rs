@@ -105,7 +105,7 @@ impl CodeDigests {
 }
 
 impl Graph {
-    fn load_code_digests(&self) -> Option<CodeDigests> {
+    pub(crate) fn load_code_digests(&self) -> Option<CodeDigests> {
         *self.code_digests.lock().expect("no holder can panic")
     }
 

@@ -9,6 +9,7 @@ use crate::header::{Header, hash_value};
 use crate::norm_bands::{NormBands, read_norms};
 use crate::plan::BackgroundWork;
 use crate::rows::{FREE, Rows};
+use crate::scrub::ScrubProgress;
 use crate::{FineDistances, GraphVersion, PinnedGraph, SlotCounts, SlotState, VectorSource};
 use arc_swap::ArcSwap;
 use std::ops::Range;
@@ -30,6 +31,7 @@ pub struct Graph {
     pub(crate) version: ArcSwap<GraphVersion>,
     /// Those of the last delta or header.
     pub(crate) code_digests: Mutex<Option<CodeDigests>>,
+    pub(crate) scrub_progress: Mutex<ScrubProgress>,
     /// Used only on a node that plans.
     pub(crate) background_work: BackgroundWork,
 }
@@ -92,6 +94,7 @@ impl Graph {
             view: ArcSwap::default(),
             version: ArcSwap::default(),
             code_digests: Mutex::default(),
+            scrub_progress: Mutex::default(),
             background_work: BackgroundWork::default(),
         }
     }

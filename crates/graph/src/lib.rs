@@ -25,6 +25,7 @@ mod old_links;
 mod plan;
 mod row_edits;
 mod rows;
+mod scrub;
 mod search;
 mod snapshot;
 mod source;

@@ -1,7 +1,7 @@
 //! Checks a graph's invariants, as after a snapshot and its redo.
 
 use crate::header::{Header, Sweep};
-use crate::rows::{DEAD_STATES, FREE, LIVE, STATE_COLUMN, hash_cell, mix_bits};
+use crate::rows::{DEAD_STATES, FREE, LIVE, mix_bits};
 use crate::{Graph, GraphError};
 use rayon::prelude::*;
 use std::sync::atomic::Ordering::Relaxed;
@@ -65,22 +65,6 @@ impl Graph {
     pub fn verify_targets(&self) -> Result<(), GraphError> {
         self.find_damage()
             .map_err(|reason| GraphError::Damaged { reason })
-    }
-
-    /// Sets the digests from the stored rows and codes, so that a bit that has flipped in memory shows as a
-    /// divergence. The caller excludes `apply`.
-    pub fn recompute_digest(&self) {
-        let hash_row = |node| {
-            let words = (0..).zip(self.rows.get_words(node));
-            let hashes = words.map(|(column, word)| hash_cell(node, column, word.load(Relaxed)));
-            let state_hash = hash_cell(node, STATE_COLUMN, self.rows.get_state(node).into());
-            hashes.fold(state_hash, u64::wrapping_add)
-        };
-        let nodes = (0..self.get_counts().slot_count).into_par_iter();
-        let digest = nodes.map(hash_row).reduce(|| 0, u64::wrapping_add);
-        (self.rows).add_to_digest(digest.wrapping_sub(self.rows.get_digest()));
-        self.cells.recompute_digest(self.get_counts().slot_count);
-        self.store_code_digests(Some(self.compute_code_digests()));
     }
 
     /// Returns the number of live nodes on the ring of the first entry point. It follows one link

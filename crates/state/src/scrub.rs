@@ -12,14 +12,16 @@ use vecgraft_vectors::AlignedBuffer;
 
 /// Vectors per copy. A power of two, as `export_chunk` needs.
 const RUN_SLOT_COUNT: u32 = 256;
+/// The slots of a graph that are read in one hold of the apply gate: a few ms of work.
+const STEP_SLOT_COUNT: u32 = 1 << 15;
 
 #[derive(Debug, thiserror::Error)]
 #[error("this node's memory is damaged: {0}")]
 pub struct MemoryDamage(String);
 
 impl Store {
-    /// Reads every document, vector and link. Writes wait while one stripe's documents, or one
-    /// graph's links, are read.
+    /// Reads every document, vector and link. Writes wait while one stripe's documents, or the links
+    /// of `STEP_SLOT_COUNT` slots, are read. Only a damaged graph is read again as a whole.
     ///
     /// After damage to documents or vectors, the store exports no more chunks. Damaged links make
     /// the next `apply` report a diverged graph.
@@ -59,8 +61,14 @@ impl Store {
 
     fn scrub_table(&self, table: &Table) -> Result<(), String> {
         if let Some(graph) = table.graph.load_full() {
-            let _gate = self.apply_gate.read();
-            graph.recompute_digest();
+            let scrub_slots = || {
+                let _gate = self.apply_gate.read();
+                graph.scrub_slots(STEP_SLOT_COUNT)
+            };
+            if std::iter::repeat_with(scrub_slots).flatten().next() == Some(false) {
+                let _gate = self.apply_gate.read();
+                graph.recompute_digest();
+            }
         }
         // A table on disk checks every vector that it reads.
         if !table.vectors.is_resident() {

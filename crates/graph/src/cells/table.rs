@@ -8,7 +8,6 @@ use super::centroids::{CentroidChange, Centroids};
 use crate::GraphError;
 use crate::codes::CodeTable;
 use crate::rows::mix_bits;
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -79,7 +78,7 @@ impl CellChanges {
 
 /// An unassigned slot has no share in the digest, so the table can grow freely.
 #[inline(always)]
-fn hash_assignment(node: u32, cell: CellId) -> u64 {
+pub(crate) fn hash_assignment(node: u32, cell: CellId) -> u64 {
     mix_bits(u64::from(node) << 32 | u64::from(cell)) * u64::from(cell != 0)
 }
 
@@ -139,11 +138,8 @@ impl CellTable {
         self.digest.fetch_add(digest_change, Relaxed);
     }
 
-    pub fn recompute_digest(&self, slot_count: u32) {
-        let hashes = (0..slot_count)
-            .into_par_iter()
-            .map(|node| hash_assignment(node, self.get_cell(node)));
-        (self.digest).store(hashes.reduce(|| 0, u64::wrapping_add), Relaxed);
+    pub fn set_digest(&self, digest: u64) {
+        self.digest.store(digest, Relaxed);
     }
 
     pub fn export_bytes(&self, slots: Range<u32>, output: &mut Vec<u8>) {

@@ -105,6 +105,37 @@ fn make_a_torn_copy_exact_by_redo() {
 }
 
 #[test]
+fn scrub_in_steps_between_deltas_and_find_only_damage() {
+    let (table, mut generator) = (create_table(), Generator::new(DIMENSION, 1));
+    let scrub_graph = |generator: &mut Generator| {
+        for step_count in 1.. {
+            match table
+                .graph
+                .scrub_slots(table.graph.get_counts().slot_count / 8 + 200)
+            {
+                Some(is_intact) => return (is_intact, step_count),
+                None => _ = write_random_batch(&table, generator, 200, 120),
+            }
+        }
+        unreachable!()
+    };
+    // The scrubs overlap the first training and a retraining.
+    for round in 0..20 {
+        if round == 10 {
+            generator = Generator::new(DIMENSION, 2);
+        }
+        table.insert_vectors(&generator.generate_vectors(250), 250);
+        let (is_intact, step_count) = scrub_graph(&mut generator);
+        assert!(is_intact && step_count > 1, "round {round}: {step_count}");
+    }
+    // An import adds the rows to the digest again.
+    let mut bytes = Vec::new();
+    table.graph.export_rows(5..6, &mut bytes);
+    table.graph.import_rows(5..6, &bytes).unwrap();
+    assert!(!scrub_graph(&mut generator).0);
+}
+
+#[test]
 fn keep_the_invariants_with_own_links_over_slots_of_another_node() {
     for (initial_count, max_count) in [(3, 3), (40, 12), (3000, 60)] {
         let (primary, mut generator) = (create_table(), Generator::new(DIMENSION, 3));
