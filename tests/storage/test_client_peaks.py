@@ -127,7 +127,7 @@ def test_survive_a_checkpoint_of_a_replica_on_a_tmpfs(cgroup: Path, cluster: Clu
 def test_restart_a_replica_that_has_followed_the_stream_on_a_tmpfs(
     cgroup: Path, cluster: Cluster, document_count: int
 ) -> None:
-    """132 documents and their log exceed the cgroup, so that replica serves only after a delete."""
+    """132 documents and their log exceed the cgroup, so that replica may need a delete to serve."""
     primary = cluster.start_primary(max_memory="2gb")
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as stack:
         replica = join_cgroup(cluster.create_node(data_dir=directory), cgroup)
@@ -140,8 +140,16 @@ def test_restart_a_replica_that_has_followed_the_stream_on_a_tmpfs(
         else:
             wait_until(lambda: "on a tmpfs" in get_detail(replica), "a full log")
             replica.restart()
+
+            def has_survived_redo() -> bool:
+                info = replica.get_info()
+                return info["state"] == "serving" or "a snapshot needs" in info.get("detail", "")
+
+            wait_until(has_survived_redo, "the end of the redo")
             primary.execute("DEL", *range(64, document_count))
-        assert replica.wait_until_serving(primary.get_position()).execute("DBSIZE") == 64
+        replica.wait_until_serving(primary.get_position()).wait_for_all_vectors()
+        assert replica.execute("DBSIZE") == 64
+        assert all(replica.execute("HGET", key, "f") == b"x" * (4 * MIB) for key in range(64))
 
 
 def test_keep_the_only_copy_on_a_tmpfs_whose_log_leaves_no_memory_for_it(
@@ -160,6 +168,28 @@ def test_keep_the_only_copy_on_a_tmpfs_whose_log_leaves_no_memory_for_it(
         wait_until(lambda: "files on a tmpfs" in get_detail(node), "the sizes")
         filler_path.unlink()
         assert node.restart().wait_until_serving().execute("DBSIZE") == 40
+
+
+@pytest.mark.parametrize("is_overwrite", [False, True])
+def test_stop_before_one_record_that_does_not_fit_beside_a_tmpfs(
+    cgroup: Path, cluster: Cluster, is_overwrite: bool
+) -> None:
+    """The tags of one value take about 180 MiB. An overwrite needs no memory for a second set."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as stack:
+        node = join_cgroup(cluster.create_node(data_dir=directory, max_memory="1gb"), cgroup)
+        stack.callback(node.kill)
+        cluster.wait_for_primary([node.start()]).execute("FT.CREATE", "i", "SCHEMA", "f", "TAG")
+        for seed in range(1 + is_overwrite):
+            node.execute("HSET", "key", "f", random.Random(seed).randbytes(10 * MIB).hex(",", 4))
+        node.kill()
+        filler_path = Path(directory, "filler")
+        fill_tmpfs(node, filler_path, (550 if is_overwrite else 820) * MIB)
+        node.start()
+        if not is_overwrite:
+            wait_until(lambda: "files on a tmpfs" in get_detail(node), "the sizes")
+            filler_path.unlink()
+            node.restart()
+        assert node.wait_until_serving().execute("DBSIZE") == 1
 
 
 def test_redo_overwrites_on_a_tmpfs_whose_sum_exceeds_the_free_memory(

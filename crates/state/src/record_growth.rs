@@ -11,7 +11,8 @@ use crate::row_growth::SharedGrowth;
 use crate::store::{State, Store};
 use std::sync::Arc;
 use vecgraft_filter::growth::{
-    VALUE_BYTES, bound_term_bytes, estimate_first_value_bytes, estimate_segment_bytes, has_terms,
+    TermCounter, VALUE_BYTES, bound_term_bytes, estimate_first_value_bytes, estimate_segment_bytes,
+    has_terms,
 };
 use vecgraft_model::TableId;
 
@@ -42,6 +43,34 @@ impl Store {
             row_bytes = state.refine_row_bytes(&records, max_bytes as usize);
         }
         exceeds_max(row_bytes).then_some((record_bytes + row_bytes) as u64)
+    }
+
+    /// Returns a low estimate of the memory of the terms of the values that `record` overwrites.
+    pub fn estimate_replaced_bytes(&self, record: &[u8]) -> u64 {
+        let (state, mut terms) = (self.state.read(), TermCounter::default());
+        let record = Record::decode_record(record);
+        for document in record.iter().flat_map(Record::list_new_documents) {
+            let key = document.get_key();
+            let Some(stored) = state
+                .keyspace
+                .find_document(KeyHash::compute_hash(key), key)
+            else {
+                continue;
+            };
+            let fields = (state.catalog.list_matching_indexes(key))
+                .filter(|index| stored.is_member(index.id))
+                .flat_map(|index| &index.definition.fields);
+            for (table_hash, field) in (0..).zip(fields).filter(|(_, field)| has_terms(field)) {
+                if let Some(old_value) = stored.find_inline_value(&field.identifier)
+                    && (document.find_inline_value(&field.identifier))
+                        .is_some_and(|value| value != old_value)
+                {
+                    terms.add_value(table_hash, &field.kind, old_value);
+                }
+            }
+        }
+        // The counter assumes the largest size of a term.
+        terms.estimate_bytes() as u64 / 3 * 2
     }
 }
 

@@ -102,6 +102,7 @@ fn compute_peer_limits(nodes: &[NodeStatus], voters: &[NodeAddress]) -> NodeLimi
             .get(voters.len() / 2)
             .copied()
             .unwrap_or(u64::MAX),
+        ..NodeLimits::default()
     }
 }
 
@@ -112,7 +113,8 @@ fn find_excess_growth(store: &Store, entries: &[LogEntry], margin_bytes: u64) ->
 }
 
 /// Shortens a redo's `entries` to those that fit beside the files on a tmpfs. The estimate is high and the
-/// node may have the only copy, so it fails only once the memory is in fact used up.
+/// node may have the only copy, so it fails only once the memory is in fact used up, or if one record does
+/// not fit in place of what it overwrites.
 pub(super) fn fit_redo_to_tmpfs(store: &Store, entries: &mut Vec<LogEntry>) -> Outcome<()> {
     if get_tmpfs_bytes() == 0 {
         return Ok(());
@@ -121,7 +123,12 @@ pub(super) fn fit_redo_to_tmpfs(store: &Store, entries: &mut Vec<LogEntry>) -> O
     while entries.len() > 1 && find_excess_growth(store, entries, margin_bytes).is_some() {
         entries.truncate(entries.len() / 2);
     }
-    match measure_free_memory() < margin_bytes {
+    let is_excessive = find_excess_growth(store, entries, margin_bytes).is_some_and(|_| {
+        let free_bytes = measure_free_memory().saturating_sub(margin_bytes);
+        let max_bytes = free_bytes + store.estimate_replaced_bytes(&entries[0].record);
+        (store.find_excess_growth([&entries[0].record[..]].into_iter(), max_bytes)).is_some()
+    });
+    match is_excessive || measure_free_memory() < margin_bytes {
         true => Err(report_tmpfs_excess(store)),
         false => Ok(()),
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use std::future::pending;
 use vecgraft_log::LogEntry;
 use vecgraft_model::LogIndex;
-use vecgraft_store::{Damage, Store};
+use vecgraft_store::{Damage, Store, get_tmpfs_bytes};
 
 /// A redo holds several times its batch, so a batch is the memory limit divided by this.
 const MEMORY_LIMIT_DIVISOR: u64 = 64;
@@ -36,7 +36,9 @@ impl Applier {
         while !entries.is_empty() {
             fit_redo_to_tmpfs(store, &mut entries)?;
             self.check_redo_memory(store, &entries)?;
-            let next_entries = self.read_ahead(&entries, batch_bytes, || {
+            // On a tmpfs, no memory has been checked for the next entries.
+            let read_entries = &entries[..entries.len() * usize::from(get_tmpfs_bytes() == 0)];
+            let next_entries = self.read_ahead(read_entries, batch_bytes, || {
                 (store.redo(&list_records(&entries))).map_err(report_data_damage)?;
                 self.report_progress(store);
                 Ok(())
