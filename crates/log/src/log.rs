@@ -328,8 +328,9 @@ impl Log {
         self.shared.measure_space().record_bytes
     }
 
-    pub fn has_space_for_deletes(&self) -> bool {
-        self.shared.has_space_for_deletes()
+    /// Returns the free space if all of it is needed for the entries that a restart appends.
+    pub fn measure_last_free_bytes(&self) -> Option<u64> {
+        self.shared.measure_last_free_bytes()
     }
 
     /// With the last entry of the latest checkpoint, the log refuses entries as on a full disk rather than

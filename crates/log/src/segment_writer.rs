@@ -6,7 +6,9 @@ use crate::state::SegmentInfo;
 use crate::{LogEntry, LogError, LogOptions};
 use std::io;
 use std::path::{Path, PathBuf};
-use vecgraft_disk::{AlignedBuffer, BLOCK_BYTES, BlockFile, StepHook, sync_directory};
+use vecgraft_disk::{
+    AlignedBuffer, BLOCK_BYTES, BlockFile, StepHook, get_free_bytes, sync_directory,
+};
 
 /// A file grows in steps, so that few fsyncs have to record a new size.
 pub(crate) const ALLOCATION_STEP_BYTES: u64 = 4 << 20;
@@ -102,7 +104,10 @@ impl SegmentWriter {
             // write below extends the file or reports the full disk.
             let step_bytes = ALLOCATION_STEP_BYTES.min(options.segment_bytes);
             self.allocated_bytes = self.end_offset.next_multiple_of(step_bytes);
-            let _ = self.file.allocate_bytes(self.allocated_bytes);
+            // The last free blocks are left to a checkpoint, which can follow a `FLUSHALL`.
+            if get_free_bytes(self.file.get_path()) >= 2 * step_bytes {
+                let _ = self.file.allocate_bytes(self.allocated_bytes);
+            }
         }
         options.step_hook.begin_step("log_write")?;
         self.file.write_uncached(blocks, start_offset)?;

@@ -5,7 +5,7 @@
 //! | Below 2 × `min_free_bytes` | Nothing is retained for other nodes, and segments are small |
 //! | Below `min_free_bytes`, or as little as half of it if slots are reusable | Only deletes |
 //! | Below an eighth of it, on a node that follows | The log waits for a checkpoint |
-//! | Any, with less than a tenth of `min_free_bytes` free in all | No write |
+//! | Any, with less than a tenth of `min_free_bytes` free in all | Only a few small deletes |
 
 use crate::state::Shared;
 use std::sync::atomic::Ordering::Relaxed;
@@ -88,9 +88,9 @@ impl Shared {
             && !self.is_space_exhausted()
     }
 
-    /// The rest is kept for the entries that a restart appends.
-    pub fn has_space_for_deletes(&self) -> bool {
-        get_free_bytes(&self.directory) >= self.options.min_free_bytes / 10
+    /// Returns the free space if all of it is needed for the entries that a restart appends.
+    pub fn measure_last_free_bytes(&self) -> Option<u64> {
+        Some(get_free_bytes(&self.directory)).filter(|&own| own < self.options.min_free_bytes / 10)
     }
 
     /// Returns whether a failed log would soon fail again.

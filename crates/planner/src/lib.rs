@@ -396,6 +396,10 @@ impl Planner {
         let (record, effects) = (record?.map(Bytes::from), inputs.effects);
         let record_bytes = record.as_deref().unwrap_or_default();
         check_batch_bytes(record_bytes.len(), results.len())?;
+        (self.memory.check_log_space(record_bytes.len())).map_err(|error| PlanError::Limit {
+            fitting_count: results.len() / 2,
+            error,
+        })?;
         let mut record_hash = parent.record_hash;
         if let Some(record) = &record {
             let pending_record = check_proposal(record, store, &self.pending)

@@ -55,6 +55,8 @@ pub struct NodeLimits {
     pub free_memory_bytes: u64,
     /// What the disks of this node and of a quorum can spare.
     pub spare_disk_bytes: u64,
+    /// What the log of this node can take of one record, whatever it changes.
+    pub log_bytes: u64,
 }
 
 impl Default for NodeLimits {
@@ -62,6 +64,7 @@ impl Default for NodeLimits {
         Self {
             free_memory_bytes: u64::MAX,
             spare_disk_bytes: u64::MAX,
+            log_bytes: u64::MAX,
         }
     }
 }
@@ -312,6 +315,18 @@ pub(crate) struct MemoryEstimator {
 }
 
 impl MemoryEstimator {
+    pub fn check_log_space(&self, record_bytes: usize) -> Result<(), CommandError> {
+        match self.node_limits.log_bytes {
+            log_bytes if record_bytes as u64 > log_bytes => {
+                Err(CommandError::OutOfMemory(format!(
+                    "the write needs {record_bytes} bytes of the log, and the disk can spare \
+                 {log_bytes}; it was not applied"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn measure_store(&self, store: &Store, state: &State) -> MemoryUse {
         self.add_tables(store, state, state.keyspace.get_memory_bytes() as u64)
     }

@@ -30,6 +30,9 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(10);
 const BACKGROUND_DELAY: Duration = Duration::from_millis(2);
 /// How often an idle pipeline updates the limit that the node's status names.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// What deletes may take in all of the disk space that is kept for a restart. It lets an operator
+/// shrink the data until a checkpoint fits.
+const DELETE_ALLOWANCE_BYTES: u64 = 1 << 20;
 
 type ProposalSender = UnboundedSender<(Commit, ProposedBatch)>;
 
@@ -85,6 +88,8 @@ struct Pipeline<'a> {
     /// `None` while the window may hold the writes of clients.
     last_reply_time: Option<Instant>,
     report_time: Instant,
+    /// The records since the disk has had only the space for a restart.
+    last_space_record_bytes: u64,
 }
 
 impl<'a> Pipeline<'a> {
@@ -132,6 +137,7 @@ impl<'a> Pipeline<'a> {
             window: Window::new(),
             last_reply_time: None,
             report_time: Instant::now(),
+            last_space_record_bytes: 0,
         };
         pipeline.planner.version_retention = pipeline.context.config.version_retention;
         let nonce = rand::random();
@@ -177,6 +183,7 @@ impl<'a> Pipeline<'a> {
                 .get_or_insert_with(Instant::now)
                 .elapsed();
             has_pending_work = !matches!(self.decide_admission(), Admission::Nothing(_))
+                && self.measure_delete_allowance().is_none()
                 && self.planner.poll_pending_work(&self.store, get_unix_ms());
             timeout = match has_pending_work {
                 true => BACKGROUND_DELAY.saturating_sub(idle_duration),
@@ -202,6 +209,9 @@ impl<'a> Pipeline<'a> {
             .set_growth_paused(admission != Admission::Everything);
         let mut limits = *context.local.peer_limits.lock();
         limits.spare_disk_bytes = (limits.spare_disk_bytes).min(context.log.measure_record_space());
+        let allowance_bytes = self.measure_delete_allowance();
+        limits.log_bytes = allowance_bytes.unwrap_or(u64::MAX);
+        self.last_space_record_bytes *= u64::from(allowance_bytes.is_some());
         self.planner.set_node_limits(limits);
         if has_pending_work
             || !batch.transactions.is_empty()
@@ -233,7 +243,8 @@ impl<'a> Pipeline<'a> {
                 return;
             }
         }
-        if !batch.transactions.is_empty() || !batch.maintenance.is_empty() || has_pending_work {
+        let has_maintenance = allowance_bytes.is_none() && !batch.maintenance.is_empty();
+        if !batch.transactions.is_empty() || has_maintenance || has_pending_work {
             self.propose_batch(batch);
         }
     }
@@ -262,6 +273,15 @@ impl<'a> Pipeline<'a> {
             .or_else(|| self.planner.describe_blocked_backfill(&self.store));
     }
 
+    /// Returns what deletes may still add to the log, if the disk has only the space for a restart.
+    fn measure_delete_allowance(&self) -> Option<u64> {
+        let free_bytes = self.context.log.measure_last_free_bytes()?;
+        Some(match free_bytes < 2 * DELETE_ALLOWANCE_BYTES {
+            true => 0,
+            false => DELETE_ALLOWANCE_BYTES.saturating_sub(self.last_space_record_bytes),
+        })
+    }
+
     fn decide_admission(&self) -> Admission {
         let (context, mut failure) = (self.context, self.store.get_write_failure());
         if failure.is_some() && context.log.has_space() {
@@ -273,7 +293,7 @@ impl<'a> Pipeline<'a> {
         let quorum_error = (context.get_consensus().check_write_quorum().err())
             .filter(|error| *error != ProposeError::NoQuorum || !context.is_only_voter());
         let resources = Resources {
-            is_disk_full: !context.log.has_space_for_deletes()
+            is_disk_full: self.measure_delete_allowance() == Some(0)
                 || failure.as_ref().is_some_and(|f| f.is_buffer_full),
             is_disk_low: !context.log.has_space(),
             quorum_error: quorum_error.map(|error| describe_error(context, error)),
@@ -319,6 +339,7 @@ impl<'a> Pipeline<'a> {
             true => Origin::Maintenance,
             false => Origin::Client,
         };
+        self.last_space_record_bytes += planned.record.as_ref().map_or(0, Bytes::len) as u64;
         self.last_reply_time.take_if(|_| origin == Origin::Client);
         let needs_confirmation = planned.record.is_none() && origin == Origin::Client;
         let proposed = ProposedBatch {
