@@ -4,6 +4,7 @@ import contextlib
 import random
 import subprocess
 import tempfile
+import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -57,6 +58,41 @@ def test_survive_large_requests_and_replies_together(
                 client.send_bytes(request)
                 for _ in range(reply_count):
                     client.read_reply()
+
+    with ThreadPoolExecutor(CLIENT_COUNT) as executor:
+        list(executor.map(send_requests, range(CLIENT_COUNT)))
+    is_running = node.is_running()
+    node.kill()
+    assert is_running
+
+
+@pytest.mark.parametrize(
+    "request_text",
+    [
+        "FT.SEARCH i * RETURN 1 f",
+        "FT.SEARCH i * SORTBY f NOCONTENT",
+        "FT.SEARCH i * RETURN 1 payload",
+        "FT.AGGREGATE i * LOAD 1 @f",
+    ],
+)
+def test_survive_concurrent_searches_that_copy_a_large_value(
+    cgroup: Path, cluster: Cluster, request_text: str
+) -> None:
+    node = join_cgroup(cluster.create_node(threads=16, max_memory="700mb"), cgroup).start()
+    cluster.wait_for_primary().execute("FT.CREATE", "i", "PREFIX", 1, "d:", "SCHEMA", "f", "TEXT")
+    node.execute("HSET", "d:small", "f", "word")
+    node.execute("HSET", "d:large", "f", b" " * (60 * MIB), "payload", bytes(10_000))
+    with contextlib.suppress(redis.OutOfMemoryError):
+        for number in range(1000):
+            node.execute("HSET", number, "f", bytes(4 * MIB))
+    barrier = threading.Barrier(CLIENT_COUNT)
+
+    def send_requests(_: int) -> None:
+        for _ in range(2):
+            barrier.wait()
+            with contextlib.suppress(OSError, EOFError), RawClient(node.port) as client:
+                client.send_bytes(encode_request(*request_text.split()))
+                client.read_reply()
 
     with ThreadPoolExecutor(CLIENT_COUNT) as executor:
         list(executor.map(send_requests, range(CLIENT_COUNT)))

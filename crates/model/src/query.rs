@@ -274,6 +274,12 @@ impl SearchResponse {
         self.push_string(value);
     }
 
+    /// Allocates what `push_field` needs for a name and a value of `byte_count` together.
+    #[inline]
+    pub fn reserve_field(&mut self, byte_count: usize) {
+        self.buffer.reserve(byte_count);
+    }
+
     /// Like `push_field` for a value that is not known yet. Returns the argument for
     /// `fill_blank_field`.
     pub fn push_blank_field(&mut self, name: &[u8], byte_count: usize) -> Range<usize> {

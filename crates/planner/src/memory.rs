@@ -255,7 +255,7 @@ impl BatchPlan<'_> {
     }
 
     /// Returns whether a peak of `peak_bytes` fits beside the large requests and replies in progress.
-    fn reserve_peak(&self, peak_bytes: u64) -> bool {
+    pub(crate) fn reserve_peak(&self, peak_bytes: u64) -> bool {
         if peak_bytes <= MIN_PEAK_BYTES {
             return true;
         }

@@ -456,7 +456,7 @@ impl<'a> BatchPlan<'a> {
             return false;
         }
         let load_bytes = self.overlay.estimate_load_bytes(key) as u64;
-        if load_bytes > self.memory.get_peak_limit() {
+        if load_bytes > self.memory.get_peak_limit() || !self.reserve_peak(load_bytes) {
             *oversized_document = Some(OversizedDocument {
                 identity: identify_document(stored, &self.overlay.catalog),
                 charge: Charge::default(),

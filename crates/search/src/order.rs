@@ -6,6 +6,7 @@ use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::ops::Range;
 use vecgraft_filter::parse_field_key;
+use vecgraft_model::CommandError;
 use vecgraft_state::catalog::IndexEntry;
 use vecgraft_state::document::Document;
 use vecgraft_state::pin::ReadError;
@@ -106,7 +107,13 @@ pub(crate) struct SortKey<'a> {
 }
 
 impl SortKey<'_> {
-    pub fn into_owned(self) -> SortKey<'static> {
+    /// Fails before it copies a text that does not fit the budget of reads.
+    pub fn into_owned(self) -> Result<SortKey<'static>, CommandError> {
+        let text_bytes = match &self.value {
+            SortValue::Text(text) => text.bytes.len(),
+            _ => 0,
+        };
+        reserve_read_bytes(text_bytes + self.key.len())?;
         let value = match self.value {
             SortValue::Integer(integer) => SortValue::Integer(integer),
             SortValue::Text(text) => SortValue::Text(SortText {
@@ -116,10 +123,10 @@ impl SortKey<'_> {
             }),
             SortValue::Missing => SortValue::Missing,
         };
-        SortKey {
+        Ok(SortKey {
             value,
             key: Cow::Owned(self.key.into_owned()),
-        }
+        })
     }
 }
 
@@ -203,8 +210,8 @@ impl Search<'_> {
         (self.undo).visit_documents(self.store, hits, get_id, |index, document, _| {
             let document = document.expect("a hit's document must exist");
             let key = compute_sort_key(sort_plan, self.index, hits[index], &self.ranges, document);
-            ranked_hits.push((key.into_owned(), hits[index]));
-            Ok(check_read_memory()?)
+            ranked_hits.push((key.into_owned()?, hits[index]));
+            Ok(())
         })?;
         let compare = |left: &(SortKey, Hit), right: &(SortKey, Hit)| left.0.cmp(&right.0);
         if offset < hit_count {

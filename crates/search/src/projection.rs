@@ -247,7 +247,14 @@ impl HitWriter<'_> {
         value: FieldValue,
     ) -> Result<(), ReadError> {
         match value {
-            FieldValue::Inline(bytes) => self.response.push_field(name, bytes),
+            FieldValue::Inline(bytes) => {
+                // The allocation is charged at once, but takes memory only with the copy.
+                if bytes.len() >= SAMPLE_BYTES {
+                    self.response.reserve_field(name.len() + bytes.len());
+                    check_read_memory()?;
+                }
+                self.response.push_field(name, bytes);
+            }
             FieldValue::Vector(mut references) => {
                 let reference = references
                     .next()

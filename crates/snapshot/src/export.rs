@@ -6,6 +6,7 @@
 use crate::chunk::Extent;
 use crate::key_range::{KeyHashes, compute_key_hashes, sort_by_rank};
 use crate::manifest::{DocumentLayout, GraphLayout, ManifestData, Scope, TableLayout};
+use crate::memory::wait_for_memory;
 use crate::sections::{LABEL_BYTES, export_table_chunk};
 use crate::{ChunkId, ChunkPart, GraphHeader, KeyRank, Manifest, PartBounds, SnapshotError};
 use parking_lot::RwLockReadGuard;
@@ -25,6 +26,8 @@ const MIN_CHUNK_BYTES: u64 = 128 << 10;
 const MAX_CHUNK_BYTES: u64 = 2 << 20;
 /// Documents are copied in runs of this size, each under one acquisition of the publish lock.
 const MAX_LOCKED_COPY_BYTES: usize = 16 << 10;
+/// The copy of a larger document waits for a while if reads have taken the free memory.
+const MAX_UNRESERVED_BYTES: usize = 8 << 20;
 /// Documents of a key range whose cache misses overlap.
 const SCAN_DOCUMENT_COUNT: usize = 32;
 const PREFETCHED_DOCUMENT_BYTES: usize = 128;
@@ -224,7 +227,10 @@ fn export_key_range(
 ) -> Result<Option<KeyRank>, SnapshotError> {
     let ranks = ranks.start.max(part.first_rank)..ranks.end;
     let mut cursor = ranks.start.get_key_hash();
+    let mut large_bytes = None;
     while cursor < ranks.end.get_key_hash() {
+        // After a timeout the copy goes on, because a checkpoint must not fail for ever.
+        let _reservation = large_bytes.take().and_then(wait_for_memory);
         output.reserve(2 * MAX_LOCKED_COPY_BYTES);
         let end_offset = output.len() + MAX_LOCKED_COPY_BYTES;
         let state = read_state_unqueued(store);
@@ -249,8 +255,10 @@ fn export_key_range(
             if !ranks.contains(&rank) {
                 continue;
             }
-            if output.len() >= end_offset && rank.get_key_hash() > cursor {
-                end = rank.get_key_hash();
+            let byte_count = document.get_bytes().len();
+            let is_large = byte_count > MAX_UNRESERVED_BYTES && byte_count <= part.max_bytes;
+            if (is_large || output.len() >= end_offset) && rank.get_key_hash() > cursor {
+                (end, large_bytes) = (rank.get_key_hash(), is_large.then_some(byte_count));
                 break;
             }
             if let ControlFlow::Break(next_rank) = part.push_document(output, rank, document)? {

@@ -17,6 +17,7 @@ use std::ops::Range;
 use vecgraft_filter::visit_terms;
 use vecgraft_model::*;
 use vecgraft_state::cancellation::check_cancellation;
+use vecgraft_state::reply_budget::reserve_read_bytes;
 
 enum Step {
     Apply {
@@ -234,9 +235,11 @@ impl<'a> PipelineRun<'a> {
                     false => (hits.get_fields(hit_index).find(|(own, _)| own == name))
                         .map(|(_, value)| value),
                 };
+                reserve_read_bytes(value.map_or(0, <[u8]>::len))?;
                 row[input.slot_index] = self.memory.add_row_value(input.parse_value(value))?;
             }
             if let Some(slot_index) = self.all_fields_slot_index {
+                reserve_read_bytes(hits.get_fields(hit_index).map(|field| field.1.len()).sum())?;
                 let texts = hits
                     .get_fields(hit_index)
                     .filter(|(name, _)| *name != KEY_FIELD)

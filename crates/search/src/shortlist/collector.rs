@@ -8,7 +8,6 @@ use crate::{Hit, Interruption, Search};
 use smallvec::SmallVec;
 use vecgraft_state::cancellation::check_cancellation;
 use vecgraft_state::keyspace::DocumentId;
-use vecgraft_state::reply_budget::check_read_memory;
 
 /// Late matches are discarded once they are `hit_count` divided by this, in constant time for each.
 const SPARE_DIVISOR: usize = 4;
@@ -97,8 +96,7 @@ impl<'a> ShortlistBuilder<'a> {
             {
                 continue;
             }
-            check_read_memory()?;
-            self.first_matches.push((key.into_owned(), document_id));
+            self.first_matches.push((key.into_owned()?, document_id));
         }
         drop(state);
         let spare_count = usize::from(self.is_full) * self.hit_count.div_ceil(SPARE_DIVISOR);

@@ -7,7 +7,7 @@ use super::{MAX_SLOT_BYTES, Run};
 use crate::document::{Document, FieldValue, Fields, VectorReference};
 use crate::keyspace::DocumentId;
 use crate::pin::{ReadError, UndoReader};
-use crate::reply_budget::ReplyCharge;
+use crate::reply_budget::{ReplyCharge, reserve_read_bytes};
 use crate::store::{State, Store};
 use crate::varint::{push_string, push_varint};
 use smallvec::SmallVec;
@@ -283,6 +283,7 @@ impl UndoReader {
                 }
                 if byte_count < WINDOW_BYTES {
                     byte_count += incomplete.map_or(0, Document::count_whole_bytes);
+                    reserve_read_bytes(incomplete.map_or(0, |own| own.get_bytes().len()))?;
                     copies.push(incomplete.map(|own| own.get_bytes().to_vec()));
                 }
                 Ok(())
