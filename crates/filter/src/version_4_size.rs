@@ -7,7 +7,7 @@ use crate::index::FilterIndex;
 use crate::posting_table::PostingTable;
 use crate::postings::Postings;
 use crate::repeat_counts::{GROUP_TERM_COUNT, count_levels, list_level_offsets};
-use crate::segment::{FieldIndex, Segment};
+use crate::segment::FieldIndex;
 use crate::segment_rows::SEGMENT_ROW_COUNT;
 use crate::sort_bounds::{BLOCK_ROW_COUNT, BlockBounds};
 use crate::term::{Term, count_heap_bytes};
@@ -21,9 +21,9 @@ const TERM_INDEX_BYTES: f64 = 700.0;
 const TABLE_BYTES: f64 = 150.0;
 const BOUND_BYTES: f64 = 32.0;
 const NUMERIC_ENTRY_BYTES: f64 = 5.6;
-/// The first allocations of a NUMERIC field, and what the allocator adds to its short columns.
+/// The first allocations of a NUMERIC field, and the share that the allocator adds to its short columns.
 const NUMERIC_INDEX_BYTES: f64 = 150.0;
-const NUMERIC_COLUMN_FACTOR: f64 = 1.25;
+const NUMERIC_ROUNDING_SHARE: f64 = 0.25;
 /// A column is an array if one in this many offsets has a value.
 const MAX_ELEMENTS_PER_VALUE: f64 = 8.0;
 /// The mean capacity of an array for each of its elements.
@@ -53,11 +53,12 @@ pub fn bound_version_4_field_bytes(field_count: usize) -> usize {
 
 impl FilterIndex {
     /// The rows of this index alternate between `stripe_count` stripes. The time is proportional to the
-    /// fields of all segments.
-    pub fn estimate_version_4_bytes(&self, stripe_count: u32) -> usize {
+    /// fields of all segments. Returns what that release counts, and what it needs beyond that.
+    pub fn estimate_version_4_bytes(&self, stripe_count: u32) -> (usize, usize) {
         // A stripe fills a segment only after `stripe_count` segments of this index.
         let count = (f64::from(stripe_count) / self.segments.len() as f64).max(1.0);
-        let estimate_bytes = |segment: &Segment| {
+        let (mut counted_bytes, mut uncounted_bytes) = (0.0, 0.0);
+        for segment in &self.segments {
             let (member_count, last_row) = {
                 let members = segment.read_members();
                 (members.len(), members.max())
@@ -65,11 +66,12 @@ impl FilterIndex {
             let end_offset = f64::from(last_row.map_or(0, |row| row % SEGMENT_ROW_COUNT) + 1);
             let stripes = Stripes { count, end_offset };
             let copy_count = stripes.count_copies(member_count.max(1) as f64);
-            (segment.fields.iter())
-                .map(|field| stripes.estimate_field_bytes(&field.read(), copy_count))
-                .sum::<f64>()
-        };
-        (self.segments.iter().map(|own| estimate_bytes(own))).sum::<f64>() as usize
+            for field in segment.fields.iter().map(|field| field.read()) {
+                counted_bytes += stripes.estimate_field_bytes(&field, copy_count);
+                uncounted_bytes += stripes.estimate_uncounted_bytes(&field);
+            }
+        }
+        (counted_bytes as usize, uncounted_bytes as usize)
     }
 }
 
@@ -88,17 +90,27 @@ impl Stripes {
             }
             FieldIndex::Numeric(..) => {
                 self.estimate_column_bytes(value_count, self.end_offset, size_of::<u64>())
-                    * NUMERIC_COLUMN_FACTOR
                     + value_count * NUMERIC_ENTRY_BYTES
-                    + self.count_copies(value_count) * NUMERIC_INDEX_BYTES
             }
             FieldIndex::Keys(bounds) => self.estimate_bound_bytes(bounds),
             FieldIndex::Rows(_) | FieldIndex::RequiredVector => 0.0,
         };
-        // That release does not count the allocations of this bitmap, but needs them to start.
-        let bitmap_bytes =
-            self.count_copies(value_count) * BITMAP_BYTES + self.estimate_bitmap_bytes(value_count);
-        copy_count * FIELD_BYTES + bitmap_bytes + index_bytes
+        copy_count * FIELD_BYTES + self.estimate_bitmap_bytes(value_count) + index_bytes
+    }
+
+    /// Covers the allocations of the bitmap of the rows that have the field, and those of its numbers.
+    fn estimate_uncounted_bytes(self, field: &FieldIndex) -> f64 {
+        let value_count = (field.get_present_rows()).map_or(0.0, |rows| rows.len() as f64);
+        let copy_count = self.count_copies(value_count);
+        let numeric_bytes = match field {
+            FieldIndex::Numeric(..) => {
+                self.estimate_column_bytes(value_count, self.end_offset, size_of::<u64>())
+                    * NUMERIC_ROUNDING_SHARE
+                    + copy_count * NUMERIC_INDEX_BYTES
+            }
+            _ => 0.0,
+        };
+        copy_count * BITMAP_BYTES + numeric_bytes
     }
 
     fn estimate_bitmap_bytes(self, row_count: f64) -> f64 {

@@ -334,8 +334,8 @@ impl Keyspace {
         digests.fold(0, u64::wrapping_add)
     }
 
-    /// Returns what the filter indexes would take more in release 0.4.0.
-    pub fn estimate_version_4_excess(&self, catalog: &Catalog) -> usize {
+    /// Returns what the filter indexes would take more in release 0.4.0: by its own count, and in fact.
+    pub fn estimate_version_4_excess(&self, catalog: &Catalog) -> (usize, usize) {
         let table_ids = catalog.tables.iter().map(|table| table.id);
         let node_filters = table_ids.filter_map(|id| Some((self.node_filters.find_filter(id)?, 1)));
         let slot_filters =
@@ -345,11 +345,17 @@ impl Keyspace {
                     Some((&**filters.find_filter(index.id)?, stripe_count))
                 })
             });
-        let differences = (node_filters.chain(slot_filters)).map(|(filter, stripe_count)| {
-            filter.estimate_version_4_bytes(stripe_count) as isize
-                - filter.get_memory_bytes() as isize
-        });
-        differences.sum::<isize>().max(0) as usize
+        let (mut own_bytes, mut counted_bytes, mut uncounted_bytes) = (0, 0, 0);
+        for (filter, stripe_count) in node_filters.chain(slot_filters) {
+            let estimate = filter.estimate_version_4_bytes(stripe_count);
+            own_bytes += filter.get_memory_bytes();
+            counted_bytes += estimate.0;
+            uncounted_bytes += estimate.1;
+        }
+        (
+            counted_bytes.saturating_sub(own_bytes),
+            (counted_bytes + uncounted_bytes).saturating_sub(own_bytes),
+        )
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -17,8 +17,7 @@ struct DataShape {
     repetition_count: usize,
     vocabulary_size: usize,
     document_count: usize,
-    /// The `used_memory` that a node of 0.4.0 with four shards reported for such documents. It omits
-    /// up to a tenth, which the estimate includes.
+    /// The `used_memory` that a node of 0.4.0 with four shards reported for such documents.
     version_4_mib: f64,
 }
 
@@ -111,7 +110,7 @@ impl DataShape {
 
 fn estimate_former_bytes(primary: &Primary) -> u64 {
     let state = primary.store.state.read();
-    state.get_memory_bytes() + state.keyspace.estimate_version_4_excess(&state.catalog) as u64
+    state.get_memory_bytes() + state.keyspace.estimate_version_4_excess(&state.catalog).0 as u64
 }
 
 #[test]
@@ -127,7 +126,7 @@ fn estimate_the_memory_of_the_former_release() {
         primary.write_all((0..shape.document_count).map(|own| shape.generate_document(own)));
         let estimated_mib = estimate_former_bytes(&primary) as f64 / MIB;
         assert!(
-            (1.0..1.1).contains(&(estimated_mib / shape.version_4_mib)),
+            (0.95..1.05).contains(&(estimated_mib / shape.version_4_mib)),
             "estimated_mib is {estimated_mib}: expected about {}",
             shape.version_4_mib
         );
@@ -141,7 +140,7 @@ fn admit_what_the_former_release_holds_until_the_upgrade_is_finalized() {
     primary.planner = Planner::new();
     let refusal = shape.write_until_refused(&mut primary);
     let key_count = primary.store.get_key_count() as usize;
-    let expected_counts = shape.document_count * 19 / 20..shape.document_count * 21 / 20;
+    let expected_counts = shape.document_count..shape.document_count * 23 / 20;
     assert!(expected_counts.contains(&key_count), "{key_count}");
     assert_error_contains(refusal, "UPGRADE FINALIZE");
 
