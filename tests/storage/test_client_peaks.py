@@ -15,6 +15,7 @@ from memory_cgroups import create_cgroups, join_cgroup
 
 from harness import Cluster, Node, wait_until
 from harness.raw_client import ErrorReply, RawClient, encode_request
+from harness.router import start_router
 
 MIB = 1 << 20
 CLIENT_COUNT = 24
@@ -99,6 +100,36 @@ def test_survive_concurrent_searches_that_copy_a_large_value(
     is_running = node.is_running()
     node.kill()
     assert is_running
+
+
+@pytest.mark.parametrize("command", ["HSET", "EXISTS"])
+def test_survive_large_requests_of_several_routers(
+    cgroup: Path, cluster: Cluster, command: str
+) -> None:
+    node = join_cgroup(cluster.create_node(max_memory="760mb"), cgroup).start()
+    cluster.wait_for_primary()
+    routers = [start_router(cluster, node) for _ in range(4)]
+    with contextlib.suppress(redis.OutOfMemoryError):
+        for number in range(1000):
+            node.execute("HSET", number, "f", bytes(4 * MIB))
+    request = encode_request(command, "large", "f", bytes(60 * MIB))
+    barrier = threading.Barrier(len(routers))
+
+    def send_request(router: Node) -> object:
+        with RawClient(router.port) as client:
+            barrier.wait()
+            client.send_bytes(request)
+            return client.read_reply()
+
+    with ThreadPoolExecutor(len(routers)) as executor:
+        replies = list(executor.map(send_request, routers))
+    assert node.is_running()
+    if command == "HSET":
+        assert all(isinstance(own, ErrorReply) and own.message.startswith("OOM") for own in replies)
+        assert [router.execute("DEL", key) for key, router in enumerate(routers)] == [1] * 4
+    for router in routers:
+        assert wait_until(lambda router=router: router.execute("EXISTS", 10), "a routed read")
+    node.kill()
 
 
 def test_evict_a_transaction_that_fits_the_budget_but_not_the_process(

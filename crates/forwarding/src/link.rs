@@ -5,6 +5,7 @@
 
 use minicbor::{Decode, Encode};
 use std::time::Duration;
+use vecgraft_memory::MemoryReservation;
 use vecgraft_model::{NodeAddress, NodeRole, Position};
 use vecgraft_transport::{PeerConnection, Service, Transport, TransportError};
 
@@ -14,6 +15,16 @@ pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A starved peer still copies and checks a message at this rate, and is silent meanwhile.
 const MIN_BYTES_PER_SECOND: f32 = 4e6;
+/// A shorter frame of requests is received whatever the free memory.
+const MIN_RESERVED_FRAME_BYTES: usize = 4 << 20;
+
+/// Reserves the memory of a frame of requests, and of their decoded copy. No connection of this process
+/// is charged for them.
+pub(crate) fn reserve_frame(byte_count: usize) -> Option<MemoryReservation> {
+    let mut reservation = MemoryReservation::default();
+    (byte_count < MIN_RESERVED_FRAME_BYTES || reservation.try_grow_to(2 * byte_count, 0))
+        .then_some(reservation)
+}
 
 /// Returns the time that a timeout allows in addition for a message of `byte_count`.
 pub(crate) fn compute_size_allowance(byte_count: usize) -> Duration {

@@ -8,6 +8,7 @@ use crate::{
     DecodeMessage, EncodeMessage, OutdatedPeer, ReadProgress, SocketControl, TransportError,
 };
 use bytes::{Buf, BytesMut};
+use crc_fast::{CrcAlgorithm, Digest};
 use socket2::SockRef;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
@@ -211,6 +212,34 @@ impl<Stream: AsyncRead + Unpin> Framed<Stream> {
         let mut frame = std::mem::replace(&mut self.input, rest);
         frame.truncate(frame_bytes);
         Ok(Frame(frame))
+    }
+
+    /// Reads one message without keeping more than its first `max_bytes`, and decodes those. If the
+    /// future is dropped early, drop the connection too.
+    pub async fn receive_prefix<Prefix: DecodeMessage>(
+        &mut self,
+        max_bytes: usize,
+    ) -> Result<Prefix, TransportError> {
+        let mut remaining_bytes = self.wait_for_header().await?;
+        check_message_size(remaining_bytes)?;
+        let expected = (&self.input.split_to(HEADER_BYTES)[4..]).get_u32_le();
+        let (mut prefix, mut digest) = (Vec::new(), Digest::new(CrcAlgorithm::Crc32Iscsi));
+        while remaining_bytes > 0 {
+            let byte_count = remaining_bytes.min(max_bytes);
+            self.fill_input(byte_count).await?;
+            let part = self.input.split_to(byte_count);
+            digest.update(&part);
+            if prefix.is_empty() {
+                prefix = part.to_vec();
+            }
+            remaining_bytes -= byte_count;
+        }
+        match digest.finalize() as u32 {
+            actual if actual != expected => {
+                Err(TransportError::ChecksumMismatch { expected, actual })
+            }
+            _ => Prefix::decode_message(&prefix),
+        }
     }
 
     /// Like [`Self::receive`], but fails once no byte has arrived for `idle_timeout`. A large

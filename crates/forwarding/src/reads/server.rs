@@ -8,16 +8,20 @@ use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
+use vecgraft_memory::MemoryReservation;
 use vecgraft_transport::{Packed, PeerConnection, TransportError};
 
-use crate::link::CLOSE_TIMEOUT;
+use crate::link::{CLOSE_TIMEOUT, reserve_frame};
 
 /// No batch starts while a link has this many unsent replies.
 const MAX_OUTBOX_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// How long a large frame waits for memory. Then its link closes, so that another node gets its reads.
+const MEMORY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub trait ReadHost {
     /// Accounts for the memory of a reply until it has been sent.
@@ -84,6 +88,19 @@ impl<Charge> ReplySender<Charge> {
     }
 }
 
+async fn wait_for_frame_memory(byte_count: usize) -> std::io::Result<MemoryReservation> {
+    let mut start_time = None;
+    loop {
+        if let Some(reservation) = reserve_frame(byte_count) {
+            return Ok(reservation);
+        }
+        if start_time.get_or_insert_with(Instant::now).elapsed() > MEMORY_TIMEOUT {
+            return Err(std::io::ErrorKind::OutOfMemory.into());
+        }
+        sleep(HEARTBEAT_INTERVAL).await;
+    }
+}
+
 /// Executes batches until the link fails, and then aborts those that are left.
 pub async fn serve_reads(
     host: &impl ReadHost,
@@ -99,6 +116,7 @@ pub async fn serve_reads(
     let became_active = Notify::new();
     let receive_messages = async {
         loop {
+            let _reservation = wait_for_frame_memory(reader.wait_for_header().await?).await?;
             for message in reader.receive::<Packed<Vec<ReadMessage>>>().await?.0 {
                 let (batch_id, batch) = match message {
                     ReadMessage::Execute(batch_id, batch) => (batch_id, batch),

@@ -14,6 +14,9 @@ pub(super) struct Round {
     pub new_writes: Vec<EncodedRequest>,
 }
 
+/// The start of an encoded `Round`: its decisions, its validity and the number of its new writes.
+pub(super) type RoundPrefix = (Vec<Decision>, Duration, usize);
+
 /// The state of a write's client, after the end of the preceding round.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Decision {

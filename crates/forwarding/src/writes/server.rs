@@ -1,10 +1,10 @@
 //! The primary's side of the links for writes.
 
-use super::messages::{Round, WriteReply};
+use super::messages::{Round, RoundPrefix, WriteReply};
 use super::prepared::{ConflictCheck, PreparedWrites};
 use super::reservations::KeyReservations;
 use super::scope::WriteScope;
-use crate::link::{CLOSE_TIMEOUT, IDLE_TIMEOUT};
+use crate::link::{CLOSE_TIMEOUT, IDLE_TIMEOUT, reserve_frame};
 use crate::{EncodedRequest, LinkError, RequestOutcome, WriteLinkRequest};
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -19,6 +19,8 @@ use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
+use vecgraft_memory::MemoryReservation;
+use vecgraft_model::CommandError;
 use vecgraft_transport::{Packed, PeerConnection, PeerReader, PeerWriter, TransportError};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -35,7 +37,11 @@ pub trait WriteHost {
     /// Delays a planned handover until it is dropped.
     type Permit;
 
-    fn parse_write(&self, request: EncodedRequest) -> (Self::Write, WriteScope);
+    /// The error of a `request` that was not received becomes the outcome of its write.
+    fn parse_write(
+        &self,
+        request: Result<EncodedRequest, CommandError>,
+    ) -> (Self::Write, WriteScope);
     /// Waits for capacity in the write queue, and for the end of a handover.
     fn acquire_permit(&self) -> impl Future<Output = Self::Permit> + Send;
     /// Must refuse `write` once [`WriteServer::is_closing`].
@@ -128,12 +134,13 @@ impl WriteServer {
         let latest_epoch = self.register_link(request);
         let mut prepared = PreparedWrites::new(self.reservations.clone(), Instant::now());
         loop {
-            let Packed::<Round>(round) = match prepared.is_empty() {
-                true => match self.closing.run_until_cancelled(reader.receive()).await {
+            let (progress, receive) = (reader.watch_progress(), receive_round(reader));
+            let (round, memory) = match prepared.is_empty() {
+                true => match self.closing.run_until_cancelled(receive).await {
                     Some(round) => round?,
                     None => return Ok(()),
                 },
-                false => reader.receive_unless_idle(CLOSE_TIMEOUT).await?,
+                false => progress.run_unless_idle(CLOSE_TIMEOUT, receive).await?,
             };
             reader.shrink_buffers();
             let mut submitted = SubmittedRound::<Host> {
@@ -158,7 +165,10 @@ impl WriteServer {
                 submitted.decided_count = round.decisions.len();
                 host.finish_submissions();
             }
-            let new_writes = (round.new_writes.into_iter()).map(|write| host.parse_write(write));
+            let new_writes = (round.new_writes.into_iter()).map(|write| match &memory {
+                Ok(_) => host.parse_write(Ok(write)),
+                Err(error) => host.parse_write(Err(error.clone())),
+            });
             prepared.end_round(new_writes, round.validity, Instant::now);
             assert!(
                 round_sender.send(submitted).await.is_ok(),
@@ -178,6 +188,28 @@ impl WriteServer {
         drop(epoch);
         latest_epoch
     }
+}
+
+/// Without the memory for a round, its new writes are empty.
+async fn receive_round(
+    reader: &mut PeerReader,
+) -> Result<(Round, Result<MemoryReservation, CommandError>), TransportError> {
+    let byte_count = reader.wait_for_header().await?;
+    if let Some(reservation) = reserve_frame(byte_count) {
+        return Ok((reader.receive::<Packed<Round>>().await?.0, Ok(reservation)));
+    }
+    // A write of this size is alone in its round.
+    let Packed::<RoundPrefix>((decisions, validity, write_count)) =
+        reader.receive_prefix(MAX_FRAME_BYTES).await?;
+    let round = Round {
+        decisions,
+        validity,
+        new_writes: vec![EncodedRequest::default(); write_count.min(MAX_FRAME_BYTES)],
+    };
+    let error = CommandError::OutOfMemory(format!(
+        "a routed request of {byte_count} bytes exceeds the free memory of the primary; it was not applied"
+    ));
+    Ok((round, Err(error)))
 }
 
 /// Returns once `round_receiver` has closed and every write has its outcome.

@@ -36,7 +36,7 @@ impl WriteHost for PrimaryModel {
     type PendingWrite = Ready<RequestOutcome>;
     type Permit = ();
 
-    fn parse_write(&self, _: EncodedRequest) -> ((), WriteScope) {
+    fn parse_write(&self, _: Result<EncodedRequest, CommandError>) -> ((), WriteScope) {
         ((), create_scope())
     }
 

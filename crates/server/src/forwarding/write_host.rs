@@ -62,7 +62,14 @@ impl WriteHost for LinkWriter<'_> {
     type PendingWrite = PendingLinkWrite;
     type Permit = WritePermit;
 
-    fn parse_write(&self, request: EncodedRequest) -> (Self::Write, WriteScope) {
+    fn parse_write(
+        &self,
+        request: Result<EncodedRequest, CommandError>,
+    ) -> (Self::Write, WriteScope) {
+        let request = match request {
+            Ok(request) => request,
+            Err(error) => return (Err(error), WriteScope::from_transaction(&[])),
+        };
         let transaction: Result<Transaction, _> =
             request.commands.iter().map(parse_command).collect();
         let scope = WriteScope::from_transaction(transaction.as_deref().unwrap_or_default());
