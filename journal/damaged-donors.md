@@ -22,8 +22,8 @@ The receiver waits for the results before it tries again, so that the second tra
 damaged node drops its store by the path that a failed disk read already took.
 
 Vectors are compared without a lock, and a mismatch again under the apply gate, so a concurrent write
-is never taken for damage. Links needed no new path: the scrub sets the digest from the stored rows,
-and the next record then finds a diverged graph.
+is never taken for damage. Links are [read in steps](bugs/scrub-stalls-writes.md). After a mismatch the scrub
+sets the digest from the stored rows, and the next record then finds a diverged graph.
 
 ## The only voter
 

@@ -36,10 +36,12 @@ Its first run found a list of update tasks that took three times the growth itse
 | 100,000 with 10 of 40 fields of three words | 95 | 81 |
 | 200,000 with 2 of 200 fields of three words; of one tag | 91; 46 | 85; 46 |
 | 10,000 with 400 words of a Zipf distribution | 79 | 62 |
-| 20,000 with 10 rare words, each eight times | 28 | **115** |
-| 500 indexes of 20 fields, each with 10 documents | 50 | **146** |
+| 20,000 with 10 rare words, each eight times | 28 | 30, at first 115 |
+| 500 indexes of 20 fields, each with 10 documents | 50 | **121**, at first 146 |
 
-**What remains.** The last two rows. Each repetition of a word up to the eighth is a term of its own, and the first value of a field in a segment takes 1.9 KB, where 0.3.0 took 0.5.
+**What remains.** The last row, and [frequent words that are repeated](repeat-counts.md). The first value of a field in a segment takes 1.6 KB, where 0.3.0 took 0.5. It was 1.9 before sparse columns began with one bucket and
+the repetitions with no allocation. The rest is the fixed size of five columns and two sets of sort bounds, in each of 16 groups; only another representation of small indexes would remove it. A full node of 0.3.0 with
+1,000 indexes of 100 fields does not start in its 1 GiB. `memory_charges.rs` has both as expected failures.
 Such data can exceed the limit after an upgrade. By the layout, short texts in a large store take up to about 1.3 times their old size, because the shared terms then no longer offset the scores, hashes and bounds.
 
 **Speed.** Two servers got the same requests in turn on a saturated machine, and only the old build had link-time optimization. So these user CPU seconds, from one run, bound the cost from above.
@@ -62,6 +64,4 @@ In a profile of the 100 indexes, the largest differences were functions that the
 | 0.4.0 | 20 numbers | 546 to 553 | 672 |
 | 0.3.0 | 20 numbers (4 shards) | 600 | 716 |
 | 0.3.0 | 20 one-word texts (4 shards) | 740 | 919 |
-| 0.3.0 | 10 rare words, each eight times | [Does not start](bugs/load-killed-inside-a-segment.md) | |
-
-Counting the repetitions of rare words by row, in place of levels, was considered and not built. By calculation every threshold leaves some texts at 1.5 times their size in 0.3.0 or more, or makes others larger than in 0.4.0.
+| 0.3.0 | 10 rare words, each eight times | 594; at first it [did not start](bugs/load-killed-inside-a-segment.md) | 710 |

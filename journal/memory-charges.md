@@ -32,7 +32,7 @@ After that fix, with seed 31 and two shared cores for all nodes, both modes pass
 and disk mode at 7766d46 had 615 actions and a peak of 758 MiB.
 
 With a router, continual backups and six concurrent large reads, three runs of 30 minutes passed: memory mode twice with seed 5, and disk mode with seed 6. **The margin is thin.** In memory mode a node's resident peak was
-1,015 MiB in one run and 1,040 in the other, of which about 28 are pages of the binary that another cgroup pays for. The cause of those peaks was not found. Disk mode peaked at 950, and the router at 250.
+1,015 MiB in one run and 1,040 in the other, of which about 28 are pages of the binary that another cgroup pays for. Their [causes](bugs/large-copies-before-the-check.md) were found later. Disk mode peaked at 950, and the router at 250.
 In memory mode 2% of the refusals were for the process and not for `--max-memory`, both before and after the [reallocation of sparse blocks](bugs/uncounted-memory.md).
 
 The short form runs in CI without cgroups, at an eighth of the sizes. It bounds resident memory by the documented shares, 448 MiB in all; its peak was 207 MiB in the one run of each mode that was read.

@@ -10,4 +10,9 @@ resume when that program frees space.
 **Partial fix.** Deletes are accepted down to 12.8 MiB, which holds a step of background work and the 4 MiB that a restart allocates. That only moves the limit, and a delete of more than the free space fails the log.
 A ballast file was rejected, because it frees its space for the other program as well.
 
-**Test.** `test_delete_after_another_program_has_taken_the_reserve` in `tests/storage/test_full_disk.py`, whose case with 4 MiB is expected to fail.
+
+**Second step.** Below that, a leadership accepts deletes whose records take 1 MiB in all, while 2 MiB are free. Each record is compared with the rest of that allowance before it is proposed, no background batch is planned,
+and the log allocates nothing ahead. So `FLUSHALL` and a `SAVE` free a disk with 3 MiB left. With no free block no delete can be logged; keeping blocks allocated for that was not built.
+
+**Test.** In `tests/storage/test_full_disk.py`: `test_free_the_disk_by_a_flush_in_its_last_space`, `test_leave_the_space_for_a_restart_after_many_deletes`, and
+`test_delete_after_another_program_has_taken_the_reserve`, whose case without free space is expected to fail.
