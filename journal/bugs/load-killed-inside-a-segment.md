@@ -10,6 +10,6 @@ Found by starting this release on a full directory of 0.3.0 whose texts repeat r
 
 **Cost.** One read of `/proc/self/statm` for each check.
 
-**What remains.** Such data still do not start in the same memory; see [filter memory](../filter-memory.md).
+Such data [now fit](../repeat-counts.md), so the test has distinct words of the same total size.
 
 **Test.** `test_keep_running_with_a_checkpoint_whose_indexes_do_not_fit_the_process`.

@@ -92,12 +92,12 @@ def test_keep_running_and_keep_files_that_do_not_fit_the_process(
 def test_keep_running_with_a_checkpoint_whose_indexes_do_not_fit_the_process(
     small_cgroup: Path, cluster: Cluster
 ) -> None:
-    """The data take 345 MiB, which only the rest of the process makes too much."""
+    """The data take 343 MiB, which only the rest of the process makes too much."""
     node = cluster.start_primary()
     node.execute("FT.CREATE", "index", "SCHEMA", "body", "TEXT")
     for number in range(61):
-        words = random.Random(number).randbytes(40_000).hex(" ", 4)
-        node.execute("HSET", number, "body", " ".join([words] * 8))
+        words = random.Random(number).randbytes(300_000).hex(" ", 4)
+        node.execute("HSET", number, "body", words)
     node.execute("SAVE")
     node.kill()
     join_cgroup(node, small_cgroup).start()
