@@ -7,7 +7,7 @@ use super::{MAX_SLOT_BYTES, Run};
 use crate::document::{Document, FieldValue, Fields, VectorReference};
 use crate::keyspace::DocumentId;
 use crate::pin::{ReadError, UndoReader};
-use crate::reply_budget::{ReplyCharge, reserve_read_bytes};
+use crate::reply_budget::{ReplyCharge, check_read_memory, reserve_read_bytes};
 use crate::store::{State, Store};
 use crate::varint::{push_string, push_varint};
 use smallvec::SmallVec;
@@ -223,6 +223,8 @@ impl UndoReader {
                 * usize::from(matches!(selection, PayloadSelection::AllFields));
         charge_copy(expected_bytes)?;
         let (mut output, mut name) = (Vec::with_capacity(expected_bytes), Vec::new());
+        // `charge_copy` leaves out what the read holds already. A block takes memory only once it is written.
+        check_read_memory()?;
         let (header, _) =
             Document::split_header(document.get_bytes()).ok_or_else(describe_damage)?;
         output.extend_from_slice(header);
@@ -251,6 +253,7 @@ impl UndoReader {
             let byte_count = selection.begin_field(&name, value_bytes, &mut output);
             charge_copy(output.len() + byte_count)?;
             output.reserve(byte_count);
+            check_read_memory()?;
             reader.copy_bytes(byte_count, &mut output)?;
             reader.skip_bytes(value_bytes - byte_count)?;
         }
