@@ -6,9 +6,11 @@
 
 **Cause.** A claim counted only if the claimant knew all the group's voters. That protects a correct group that has grown from the replica of a first voter on an old disk, which looks the same by its voters.
 
-**Fix.** The lineages tell the two apart. One process commits all records of a leadership, so the branch that continues it from an earlier position than the other has lost commits. The claimant compares the two ends (`Lineage::outlasts_leadership`), and sends the result in an optional field. The group then stops if the two have a current or former voter in common, which a copy at another address has not. Such a claimant no longer follows for the removal of its voters.
+**Fix.** The lineages tell the two apart. One process commits all records of a leadership, so the branch that continues it from an earlier position than the other has lost commits. The claimant compares the two ends (`Lineage::outlasts_leadership`), and sends the result in an optional field. The group then stops if the claimant's log has only ever had one voter, and that is or was one of the group, which excludes a copy at another address. Such a claimant no longer follows for the removal of its voters.
 
-**What remains.** If the disk was copied after the leadership's last record, the two ends are equal. [No rule decides that case](../limits-of-forces-and-old-disks.md#an-old-disk-of-a-stopped-primary-that-adds-a-voter).
+**What failed.** The first version applied to any number of voters. An independent tester (a model) showed that removed voters on old disks also commit the entries that an ordinary failover has dropped. The mistaken branch then ends the leadership later, and its replica stopped the correct group. A lone primary has no failover.
+
+**What remains.** Several old voters that add one are therefore not stopped: a replica that ends among such entries has the log of one that ends among lost commits. And if the disk was copied after the leadership's last record, the two ends are equal. [No rule decides that case](../limits-of-forces-and-old-disks.md#an-old-disk-of-a-stopped-primary-that-adds-a-voter).
 
 **Cost.** A group that has grown from an old disk stops until one node is forced, however long ago that was. Primaries and replicas of 0.4.0 ignore the field.
 

@@ -19,12 +19,15 @@
 
 This also fixes a part of the rest of bug 45: a replica that has followed a restarted lone primary now starts beside it.
 
+**What failed.** At first a proof beside a primary took effect at the first failed read. A third independent tester (a model) showed that the log can be the only second copy: the third voter lagged, and the primary then returned on an old disk. No file is now moved before its reads have failed for 20 s.
+
 **Rejected.** Advancing `known_commit` at each change of the leader needs no new field. But a node would keep the commit of a group on old disks after leaving it, and then veto the formations of the correct voters.
 
-**Cost.** One write of the state on each node after a change of the leader, outside the failover's path. An unreadable state always takes 20 s. These nodes exit again, as in 0.4.0, and need an empty directory:
+**Cost.** One write of the state on each node after a change of the leader, outside the failover's path. Each such start takes 20 s. These nodes exit again, as in 0.4.0, and need an empty directory:
 
 - a replica that was down while all voters, or the lone primary, restarted;
 - after a crash of all voters, one whose log was the longest;
+- a node without a checkpoint since the last change of the leader, if that leader has restarted while the node was down. The third tester found this one; storing the first index of the generation too would fix it;
 - before `UPGRADE FINALIZE`, a voter without a primary, and any node if the voters have all restarted since their last change.
 
 **No fix exists** for the first two without an fsync of a second file for each append. In run 1 the node's segment ends where the others' logs do, or with an uncommitted entry. In run 2 it has one more committed write, and the others have images from before it. Every readable file is equal, because the status follows the segment.

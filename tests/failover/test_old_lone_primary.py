@@ -4,7 +4,14 @@ import shutil
 
 import pytest
 import redis
-from failover_load import change_voters, copy_disk, force_failover, replace_disk, try_write
+from failover_load import (
+    change_voters,
+    copy_disk,
+    force_failover,
+    replace_disk,
+    try_write,
+    wait_for_voters,
+)
 
 from harness import Cluster, Node, kill_nodes, wait_for_convergence, wait_until
 
@@ -144,3 +151,42 @@ def test_keep_a_copy_serving_when_a_replica_of_its_original_arrives(
         wait_for_detail(replica.restart(replica_of=copy.address), "lacks this node's writes")
 
     assert try_write(copy) == "OK"
+
+
+def test_keep_serving_beside_a_replica_of_old_voters_that_have_committed_a_dropped_write(
+    cluster: Cluster,
+) -> None:
+    first, *others = founders = cluster.start_voters()
+    for node in others:
+        node.pause()
+    assert try_write(first, "dropped") == "TIMEOUT"
+    kill_nodes(founders)
+    images = [
+        shutil.copytree(node.data_directory, node.data_directory.with_name("image"))
+        for node in founders
+    ]
+    # With an empty disk, the others resume without that write.
+    replace_disk(first, None)
+    wait_for_voters([node.start() for node in founders])
+    added = cluster.start_replica(*founders).wait_for_all_vectors()
+    change_voters(cluster, founders, "ADD", added)
+    for node in founders:
+        change_voters(cluster, cluster.nodes, "REMOVE", node)
+    kill_nodes(cluster.nodes)
+    for node, image in zip(founders, images, strict=True):
+        replace_disk(node, image)
+    wait_for_voters([node.start() for node in founders])
+    replica = cluster.start_replica(*founders).wait_for_all_vectors()
+    wait_until(lambda: try_write(cluster.wait_for_primary(founders)) == "OK", "a write")
+    wait_for_convergence([*founders, replica])
+    assert replica.execute("EXISTS", "dropped") == 1
+    replica.execute("SAVE")
+    kill_nodes(cluster.nodes)
+    cluster.wait_for_primary([added.start()])
+    while added.get_position() < 100:
+        added.execute("HINCRBY", "later", "field", 1)
+
+    replica.start(replica_of=added.address).wait_until_serving(added.get_position())
+
+    assert replica.execute("EXISTS", "dropped") == 0
+    assert try_write(added) == "OK"

@@ -36,8 +36,9 @@ def test_stop_the_voters_that_an_image_of_a_stopped_primary_has_added(
 ) -> None:
     assert primary.terminate() == 0
     shutil.copytree(primary.data_directory, tmp_path / "image")
-    cluster.wait_for_primary([primary.start()]).execute("HSET", "acknowledged", "field", 1)
-    replica = cluster.start_replica(primary).wait_for_all_vectors()
+    replica = cluster.start_replica(primary.start()).wait_for_all_vectors()
+    cluster.wait_for_primary([primary]).execute("HSET", "acknowledged", "field", 1)
+    wait_for_convergence([primary, replica])
     assert replica.terminate() == 0
     primary.kill()
     cluster.wait_for_primary([primary.start(data_dir=tmp_path / "image")])

@@ -126,6 +126,25 @@ def test_start_all_voters_while_one_has_an_unreadable_manifest(
 
 
 @pytest.mark.parametrize("pattern", START_PATTERNS)
+def test_keep_the_files_of_a_voter_whose_reads_fail_briefly_beside_a_primary(
+    cluster: Cluster, pattern: str
+) -> None:
+    *others, voter = voters = cluster.start_voters()
+    keys = StoredKeys(voters[0], key_count=200)
+    save_checkpoints(voters, keys)
+    voter.kill()
+    write_batch(cluster, others, keys)
+    failure_path = preload_failing_reads(cluster, [voter])
+    failure_path.hardlink_to(find_file(voter, pattern))
+
+    wait_for_log_line(voter.spawn(), "the read will be repeated", previous_count=1)
+    failure_path.unlink()
+
+    keys.check_node(voter)
+    assert not list(voter.data_directory.rglob("*.damaged*"))
+
+
+@pytest.mark.parametrize("pattern", START_PATTERNS)
 def test_keep_the_files_of_a_voter_whose_reads_fail_at_its_start(
     cluster: Cluster, pattern: str
 ) -> None:
@@ -161,7 +180,7 @@ def test_replace_an_unreadable_file_of_a_voter_while_the_others_have_a_primary(
     wait_until_voting(voter.start())
 
     keys.check_node(voter)
-    assert list(voter.data_directory.glob("*.damaged*"))
+    assert (voter.data_directory / f"{pattern.removesuffix('/*.segment')}.damaged").exists()
 
 
 def test_keep_an_unreadable_log_from_a_lone_primary_that_may_have_an_old_disk(

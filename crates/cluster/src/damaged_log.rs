@@ -1,5 +1,5 @@
 //! Moves a log with wrong bytes aside. A failed read can be transient, so an unreadable file is moved
-//! only if a primary has all that it holds, or if its reads keep failing and its content has a copy.
+//! only if its reads keep failing and its content has a copy.
 //!
 //! Invariant: nothing that was moved aside is deleted or overwritten.
 
@@ -23,6 +23,8 @@ use vecgraft_threads::roles;
 /// A file whose reads fail for this long counts as damaged.
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
 const READ_INTERVAL: Duration = Duration::from_secs(1);
+/// The searches outlast an election.
+const COPY_SEARCH_COUNT: usize = 4;
 
 /// Returns `path`, or else the first of `path.2`, `path.3` and so on that does not exist.
 fn find_unused_path(path: &Path) -> io::Result<PathBuf> {
@@ -83,9 +85,7 @@ impl FileReader<'_> {
                 move_aside(&path, &error)?;
                 return Ok(open_log()?);
             }
-            if may_fetch()
-                && (self.has_complete_primary()? || (is_permanent && self.has_log_copy()?))
-            {
+            if is_permanent && may_fetch() && self.wait_for_copy()? {
                 break error;
             }
             delay_next_read(error.into(), is_permanent)?;
@@ -96,6 +96,17 @@ impl FileReader<'_> {
 
     fn get_log_directory(&self) -> PathBuf {
         self.directory.join(LOG_DIRECTORY)
+    }
+
+    /// Returns whether another node has the entries of the log.
+    fn wait_for_copy(&self) -> io::Result<bool> {
+        for _ in 0..COPY_SEARCH_COUNT {
+            if self.has_complete_primary()? || self.has_log_copy()? {
+                return Ok(true);
+            }
+            std::thread::sleep(READ_INTERVAL);
+        }
+        Ok(false)
     }
 
     fn has_complete_primary(&self) -> io::Result<bool> {

@@ -108,7 +108,7 @@ impl Supervisor {
 
     /// The history of `leadership_id` lacks committed writes of `claimant`. That proves old disks only
     /// if these voters or their successors have committed the writes, if a force has superseded them, or
-    /// if it `ends_leadership_early`: it continues a leadership from before that one's last commit.
+    /// if it `ends_leadership_early`: it continues a lone primary from before that one's last commit.
     pub async fn fence_group(
         &mut self,
         leadership_id: u64,
@@ -134,7 +134,7 @@ impl Supervisor {
         let is_successor = claimant.history == own.history
             && !own.voters.contains(&claimant.address)
             && (claimant.succeeds_voters_of(&own)
-                || (ends_leadership_early && own.shares_voter_with(claimant)));
+                || (ends_leadership_early && claimant.has_only_founder_of(&own)));
         if !was_followed && !is_successor && !claimant.knows_force_after(&own) {
             return Ok(());
         }

@@ -86,7 +86,10 @@ pub async fn check_primary(
     }
     if own.is_sibling(primary)
         && may_be_forced(context, &own)
-        && context.host.has_client_write_outside(end, true).await
+        && context
+            .host
+            .has_client_write_outside(end.clone(), true)
+            .await
     {
         let reason = "its history and this node's were forced independently, and it lacks this \
             node's writes; this node keeps its data: send it FAILOVER FORCE DISCARD once that \
@@ -94,7 +97,13 @@ pub async fn check_primary(
         return Err(reason.to_owned());
     }
     let is_removed = |address| primary.has_former_voter(address);
-    Ok(own.history == primary.history
+    let predates_removal = own.history == primary.history
         && own.ancestry.revision < primary.ancestry.revision
-        && (own.voters.iter().all(is_removed) || (own.is_fenced && is_removed(&own.address))))
+        && (own.voters.iter().all(is_removed) || (own.is_fenced && is_removed(&own.address)));
+    // The removal itself can have been made on an old disk.
+    if predates_removal && own.has_only_founder_of(primary) {
+        let LogEnd { lineage, position } = context.host.read_log_end().await;
+        return Ok(!lineage.outlasts_leadership(position, &end.lineage));
+    }
+    Ok(predates_removal)
 }

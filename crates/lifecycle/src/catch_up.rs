@@ -60,10 +60,7 @@ impl PrimaryView {
     /// if it is confirmed and ahead, so that following it never lowers the position.
     pub fn relate_history(&self, lineage: &Lineage, position: Position) -> HistoryRelation {
         let relation = match lineage.compare_history(position, &self.lineage) {
-            HistoryRelation::Diverged { fork_position }
-                if self.replaces_old_disk
-                    && !lineage.outlasts_leadership(position, &self.lineage) =>
-            {
+            HistoryRelation::Diverged { fork_position } if self.replaces_old_disk => {
                 HistoryRelation::Superseded { fork_position }
             }
             relation => relation,

@@ -124,7 +124,7 @@ impl Lineage {
     }
 
     /// True if `other` ends the last leadership that it shares with this history before this one does, up
-    /// to `position`. Without a force, only old disks make `other` lose commits of its own past.
+    /// to `position`. Either `other` has lost commits, or this one has committed entries that it had dropped.
     pub fn outlasts_leadership(&self, position: Position, other: &Lineage) -> bool {
         self.get_cluster_id() == other.get_cluster_id()
             && other.find_end_of_shared_leadership(Position(u64::MAX), self)
