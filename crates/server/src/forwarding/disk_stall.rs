@@ -4,6 +4,7 @@ use crate::server::Server;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
+use tokio::sync::{Notify, futures::Notified};
 use vecgraft_disk::ReadStallDetector;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -11,16 +12,66 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// reads only if no other node can answer.
 pub(super) const MIN_STALL: Duration = Duration::from_secs(1);
 
+/// A batch that another node has had returns only after this stall. Each restart adds prefetches to a disk's queue,
+/// so two saturated disks would keep each other stalled.
+const MIN_REROUTED_STALL: Duration = Duration::from_secs(10);
+/// Exceeds the `routing_wait` of a first attempt.
+const MIN_REROUTING_WAIT: Duration = Duration::from_millis(10);
+
+/// Returns the batches of one event loop to their senders.
+#[derive(Default)]
+pub(super) struct StallSignals {
+    first_attempts: Notify,
+    rerouted_attempts: Notify,
+}
+
+impl StallSignals {
+    pub fn wait_for_stall(&self, routing_wait: Duration) -> Notified<'_> {
+        match routing_wait < MIN_REROUTING_WAIT {
+            true => self.first_attempts.notified(),
+            false => self.rerouted_attempts.notified(),
+        }
+    }
+
+    fn report_stall(&self, stall: Duration) {
+        self.first_attempts.notify_waiters();
+        if stall >= MIN_REROUTED_STALL {
+            self.rerouted_attempts.notify_waiters();
+        }
+    }
+}
+
 /// Keeps `Forwarding::is_disk_stalled` current. It never returns.
 pub async fn watch_disk_stalls(server: Arc<Server>) {
     let (mut detector, forwarding) = (ReadStallDetector::default(), &server.forwarding);
     loop {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
-        let is_stalled = detector.measure_stall(Instant::now()) >= MIN_STALL;
+        let stall = detector.measure_stall(Instant::now());
+        let is_stalled = stall >= MIN_STALL;
         // A log line could block this thread on the same disk.
         forwarding.is_disk_stalled.store(is_stalled, Relaxed);
         if is_stalled && server.has_ready_peer() {
-            (forwarding.event_loops.iter()).for_each(|state| state.disk_stalled.notify_waiters());
+            (forwarding.event_loops.iter())
+                .for_each(|state| state.stall_signals.report_stall(stall));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures_util::FutureExt;
+
+    #[test]
+    fn return_a_rerouted_batch_only_after_a_long_stall() {
+        let signals = StallSignals::default();
+        for (stall, expected) in [
+            (MIN_STALL, [true, false]),
+            (MIN_REROUTED_STALL, [true, true]),
+        ] {
+            let waits = [Duration::ZERO, MIN_STALL].map(|wait| signals.wait_for_stall(wait));
+            signals.report_stall(stall);
+            assert_eq!(waits.map(|wait| wait.now_or_never().is_some()), expected);
         }
     }
 }

@@ -103,7 +103,7 @@ impl ReadHost for LinkReader {
                     biased;
                     // An error has set the end of the reply.
                     _ = requester.execute_batch(&server, &batch) => {}
-                    () = received_reads.0.disk_stalled.notified() => {
+                    () = received_reads.0.stall_signals.wait_for_stall(batch.routing_wait) => {
                         let error = CommandError::Loading("the disk of a node does not respond".into());
                         requester.reply.end = BatchEnd::Refused(error);
                     }

@@ -1,12 +1,13 @@
 //! The links and counters of a process.
 
+use super::disk_stall::StallSignals;
 use crate::admission::ReadPool;
 use crate::event_loop::EventLoop;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use vecgraft_forwarding::{LinkPool, RouterList, Routes, WriteServer};
 use vecgraft_transport::Transport;
 
@@ -21,7 +22,7 @@ pub struct LoopForwarding {
     /// Reads of other processes that this loop has yet to answer.
     pub(super) received_read_count: AtomicUsize,
     /// Returns those reads to their senders.
-    pub(super) disk_stalled: Notify,
+    pub(super) stall_signals: StallSignals,
     /// When this node last failed to reach the position of a forwarded answer.
     pub(super) lag_time: Mutex<Option<Instant>>,
 }
