@@ -31,7 +31,7 @@ A complete pipeline looks like a paused one, so two kinds of client are exempt. 
 3. *A pipeline above the budget.* Its first writes are applied before its size is known. The node must then store the rest, or stop reading, and the client's timeout can be arbitrarily short.
 4. *A commit that outlasts the client's timeout.* The resend has the bytes of a new request.
 
-**A pause of 300 to 350 ms** ends within the 50 ms after a handover has released its replies, and was taken for a new pipeline. An independent tester (a model) showed increments that were applied twice. Every client that writes batches in a loop sends exactly then, so any other time of release only moves the window. The exemption now applies only to a pipeline without an unversioned `HINCRBY` or `HINCRBYFLOAT`, before or after a pause. A loop of large batches with increments therefore gets one batch of `NOREPLICAS` at each planned failover. Other writes converge when they are repeated, so a bulk load keeps its silent resend, and such a pause still repeats its writes: `provoke_no_resend_of_other_writes_after_any_pause` is expected to fail.
+**A pause of 300 to 350 ms** ends within the 50 ms after a handover has released its replies, and was taken for a new pipeline. An independent tester (a model) showed increments that were applied twice. Every client that writes batches in a loop sends exactly then, so any other time of release only moves the window. The exemption now applies only to a pipeline without an unversioned `HINCRBY` or `HINCRBYFLOAT`, before or after a pause. A loop of large batches with increments therefore gets one batch of `NOREPLICAS` at each planned failover. Other writes converge when they are repeated, so a bulk load keeps its silent resend unless its connection has incremented since it was last idle for 5 s, and such a pause still repeats its writes: `provoke_no_resend_of_other_writes_after_any_pause` is expected to fail.
 
 **A stream with one increment** still fills the budget once. It differs from a pipeline that is sent whole only in that its client reads, and the client's kernel acknowledges megabytes of unread replies. `test_read_a_stream_with_one_increment_within_half_of_the_budget` is expected to fail.
 

@@ -10,4 +10,6 @@
 
 **Result.** No error in two runs of the tester's four loads, and the small reads wait for at most 0.5 s.
 
+**What remains.** A second tester (a model) filled a node's cgroup, and 5 of 2,200 routed reads of 1.5 MB got `OOM` at once beside pages of 52 MB. A link does not wait for memory, as a direct connection does for 4 s.
+
 **Test.** `test_route_a_reply_that_fits_the_budget_of_its_node_only_once` in `tests/routing/test_large_replies.py`.

@@ -44,6 +44,7 @@ impl Drop for UnfinishedRead {
 /// A process has at most one.
 pub struct ReadStallDetector {
     reads: &'static UnfinishedReads,
+    period_start_time: Instant,
     /// The unfinished reads of the former period, and when their count last changed.
     former_count: usize,
     progress_time: Instant,
@@ -53,6 +54,7 @@ impl Default for ReadStallDetector {
     fn default() -> Self {
         Self {
             reads: &READS,
+            period_start_time: Instant::now(),
             former_count: 0,
             progress_time: Instant::now(),
         }
@@ -67,12 +69,18 @@ impl ReadStallDetector {
         let count = self.reads.counts[1 - current_index].load(Relaxed);
         if count == 0 {
             self.reads.current_index.store(1 - current_index, Relaxed);
+            self.period_start_time = now;
             let count = self.reads.counts[current_index].load(Relaxed);
             (self.former_count, self.progress_time) = (count, now);
         } else if count != self.former_count {
             (self.former_count, self.progress_time) = (count, now);
         }
         now - self.progress_time
+    }
+
+    /// Returns the age of the oldest unfinished read, less up to one interval. Call it after `measure_stall`.
+    pub fn get_oldest_age(&self, now: Instant) -> Duration {
+        now - self.period_start_time
     }
 }
 
@@ -86,6 +94,7 @@ mod tests {
         let mut now = Instant::now();
         let mut detector = ReadStallDetector {
             reads: &READS,
+            period_start_time: now,
             former_count: 0,
             progress_time: now,
         };
@@ -108,13 +117,15 @@ mod tests {
         let mut now = Instant::now();
         let mut detector = ReadStallDetector {
             reads: &READS,
+            period_start_time: now,
             former_count: 0,
             progress_time: now,
         };
         let mut queue = std::collections::VecDeque::from([(); 10].map(|()| READS.begin_read()));
-        for _ in 0..30 {
+        for index in 0..30 {
             now += Duration::from_secs(1);
             assert_eq!(detector.measure_stall(now), Duration::ZERO);
+            assert_eq!(detector.get_oldest_age(now).as_secs(), index % 10);
             queue.pop_front();
             queue.push_back(READS.begin_read());
         }

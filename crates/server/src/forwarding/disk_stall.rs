@@ -1,4 +1,4 @@
-//! Moves the reads of routers and peers off a node whose disk hangs. Its heartbeats would keep them here.
+//! Moves the reads of routers and peers off a node whose disk hangs or is slow. Its heartbeats would keep them here.
 
 use crate::server::Server;
 use std::sync::Arc;
@@ -41,16 +41,26 @@ impl StallSignals {
     }
 }
 
+fn has_peer_without_disk_reads(server: &Server) -> bool {
+    (server.node.list_nodes().iter())
+        .any(|node| node.is_ready && node.has_all_vectors() && !node.stores_vectors_on_disk)
+}
+
 /// Keeps `Forwarding::is_disk_stalled` current. It never returns.
 pub async fn watch_disk_stalls(server: Arc<Server>) {
     let (mut detector, forwarding) = (ReadStallDetector::default(), &server.forwarding);
     loop {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
-        let stall = detector.measure_stall(Instant::now());
+        let now = Instant::now();
+        let stall = detector.measure_stall(now);
         let is_stalled = stall >= MIN_STALL;
         // A log line could block this thread on the same disk.
         forwarding.is_disk_stalled.store(is_stalled, Relaxed);
-        if is_stalled && server.has_ready_peer() {
+        // Another disk can be as slow, and the restarts would then take 40% of the capacity of both.
+        let is_slow = detector.get_oldest_age(now) >= MIN_STALL;
+        if (is_stalled && server.has_ready_peer())
+            || (is_slow && has_peer_without_disk_reads(&server))
+        {
             (forwarding.event_loops.iter())
                 .for_each(|state| state.stall_signals.report_stall(stall));
         }
