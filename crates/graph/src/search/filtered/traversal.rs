@@ -25,7 +25,9 @@ const GAP_COST_FACTOR: f64 = 8.0;
 /// A filter depends on the vectors if the number of expanded nodes that it accepts is this many standard
 /// deviations from the expected one.
 const MAX_ACCEPTANCE_DEVIATIONS: f64 = 3.0;
-/// It rejects most neighbors of the query if the rank of the last result exceeds this multiple of `result_count`.
+/// From this multiple of the expected number on, the query lies in the clusters of the matches.
+const MIN_CORRELATED_FACTOR: f64 = 4.0;
+/// A filter rejects most neighbors of the query if the rank of the last result exceeds this multiple of `result_count`.
 const MIN_SPARSE_RANK_FACTOR: usize = 2;
 /// Its traversal is then abandoned after this multiple of the beam width for that rank.
 const MAX_EASY_WIDTH_FACTOR: usize = 2;
@@ -140,6 +142,7 @@ impl SearchTask<'_> {
             let expected_count = selectivity * expanded_count as f64;
             let deviation = (expected_count * (1.0 - selectivity)).sqrt();
             (accepted_count as f64 - expected_count).abs() > MAX_ACCEPTANCE_DEVIATIONS * deviation
+                && (accepted_count as f64) < MIN_CORRELATED_FACTOR * expected_count
         };
         let width = query.scale_to_count(ranks.result_rank).get_beam_width();
         query.checks_hits
