@@ -16,8 +16,8 @@ DIMENSION = 192
 ROW_COUNT = 5000
 
 
-def load_compressed_index(primary, vectors):
-    options = f"TYPE FLOAT32 DIM {DIMENSION} DISTANCE_METRIC COSINE COMPRESSION SQ4"
+def load_compressed_index(primary, vectors, metric="COSINE"):
+    options = f"TYPE FLOAT32 DIM {DIMENSION} DISTANCE_METRIC {metric} COMPRESSION SQ4"
     primary.execute(*f"FT.CREATE i PREFIX 1 d: SCHEMA v VECTOR HNSW 8 {options}".split())
     writes = (("HSET", f"d:{row}", "v", encode_vector(v)) for row, v in enumerate(vectors))
     execute_commands(primary, writes)
@@ -53,3 +53,13 @@ def test_find_the_variants_of_a_product_within_a_radius(primary: Node) -> None:
         keys = parse_answer(primary.execute(*command)).keys
         found_count += sum(f"d:{row}" in keys for row in np.argsort(distances)[:20])
     assert found_count >= 0.99 * 50 * 20
+
+
+def test_find_a_duplicate_within_a_radius_below_the_error_of_inner_products(primary: Node) -> None:
+    vectors = EmbeddingModel(DIMENSION, 1).generate_vectors(ROW_COUNT)
+    load_compressed_index(primary, vectors, "IP")
+
+    command = ("FT.SEARCH", "i", "@v:[VECTOR_RANGE 0.0001 $q]", "NOCONTENT", "PARAMS", 2, "q")
+    replies = execute_commands(primary, ((*command, encode_vector(v)) for v in vectors[:1000]))
+
+    assert sum(reply == [1, b"d:%d" % row] for row, reply in enumerate(replies)) >= 990

@@ -40,6 +40,18 @@ impl FineDistances {
         })
     }
 
+    /// Returns the distances that are the squared norms. The metric must not be the cosine.
+    pub fn create_origin_distances(&self) -> Self {
+        Self {
+            table: self.table.clone(),
+            view: self.view.clone(),
+            pinned_version: self.pinned_version.clone(),
+            vector: vec![0; self.vector.len()],
+            metric: Metric::L2,
+            queries: Default::default(),
+        }
+    }
+
     /// Returns the norm of each of `nodes`, if all have a fine code. The metric must not be the cosine.
     pub(crate) fn measure_norms(
         graph: &Graph,
@@ -47,10 +59,7 @@ impl FineDistances {
         nodes: &[SlotIndex],
     ) -> Option<Vec<f32>> {
         let origin = vec![0; graph.config.format.get_byte_count()];
-        let distances = Self {
-            metric: Metric::L2,
-            ..Self::new(graph, Some(pinned), &origin)?
-        };
+        let distances = Self::new(graph, Some(pinned), &origin)?.create_origin_distances();
         let squared_norms = distances.measure_nodes(nodes).into_iter();
         squared_norms
             .map(|square| Some(square?.distance.sqrt()))

@@ -5,11 +5,17 @@ use crate::plan::VectorClause;
 use crate::{Interruption, Search};
 use vecgraft_distance::FineDistance;
 use vecgraft_graph::{FineDistances, Neighbor, is_order_reliable, is_range_reliable};
-use vecgraft_model::SlotIndex;
+use vecgraft_model::{Metric, SlotIndex};
 use vecgraft_state::Store;
 use vecgraft_state::pin::{ReadError, UndoReader};
 use vecgraft_state::table::Table;
 use vecgraft_vectors::AlignedBuffer;
+
+/// A node beyond a radius by at most this many standard deviations may be a match.
+const MAX_MATCH_DEVIATIONS: f32 = 4.0;
+/// It is a near-duplicate of the query if its deviation exceeds this fraction of the way from its least possible
+/// distance. A large share of such matches lies within the error of the radius.
+const MAX_RELATIVE_DEVIATION: f32 = 0.02;
 
 /// Like `measure_vectors`. With `are_changed`, the slots are those of changed documents, whose rows a
 /// node that plans its own links may not have written yet.
@@ -97,12 +103,42 @@ impl Search<'_> {
         max_distance: f32,
         match_count: usize,
     ) -> Result<(), Interruption> {
-        let mut others = self.measure_fine_distances(clause, others)?;
-        others.retain(|fine| Some(clause.compute_score(fine.distance)) > clause.radius);
-        match is_range_reliable(&others, max_distance, match_count) {
+        let is_possible_match = |(fine, _): &(FineDistance, _)| {
+            Some(clause.compute_score(fine.distance)) > clause.radius
+                && fine.distance - MAX_MATCH_DEVIATIONS * fine.deviation <= max_distance
+        };
+        let distances = self.measure_fine_distances(clause, others)?.into_iter();
+        let pairs = distances.zip(others.iter().map(|neighbor| neighbor.node));
+        let (distances, nodes): (Vec<_>, Vec<_>) = pairs.filter(is_possible_match).unzip();
+        let least_distances = self.compute_least_distances(clause, &nodes)?;
+        let has_duplicate = (distances.iter().zip(least_distances))
+            .any(|(fine, least)| fine.deviation > MAX_RELATIVE_DEVIATION * (fine.distance - least));
+        match !has_duplicate && is_range_reliable(&distances, max_distance, match_count) {
             true => Ok(()),
             false => Err(Interruption::NeedsVectors(self.ranges.len())),
         }
+    }
+
+    /// Returns the distance that each of `nodes` would have in the direction of the query.
+    fn compute_least_distances(
+        &mut self,
+        clause: &VectorClause,
+        nodes: &[SlotIndex],
+    ) -> Result<Vec<f32>, ReadError> {
+        let mut distances = vec![0.0; nodes.len()];
+        if let Some(fine_distances) = &clause.fine_distances
+            && clause.table.options.metric == Metric::InnerProduct
+            && !nodes.is_empty()
+        {
+            self.context.set_exact_query(clause);
+            let query_norm = self.context.exact_query.compute_norm();
+            let visit = |index: usize, square: FineDistance| {
+                distances[index] = -query_norm * square.distance.sqrt();
+            };
+            let source = (&*clause.table, &fine_distances.create_origin_distances());
+            measure_fine_codes(self.store, self.undo, source, nodes, false, visit)?;
+        }
+        Ok(distances)
     }
 
     /// Returns none unless `clause` uses fine codes.
