@@ -141,12 +141,41 @@ On 1M `text` vectors, an unfiltered search reads 13,800 codes in place of 11,400
 | The hard margin in filtered traversals | At 1M, the opposed filters that end in a traversal get 0.989 in place of 0.977. Independent filters read 1.2 to 2.7 times the codes. Not kept. |
 | No escalation, on 500,000 × 768 `text` | 4.7% of the queries escalate and 1.2% scan, which is 40% of all codes. Their recall is 0.93 without it and 0.98 with it, and that of the scanning ones 0.87 and 1. Kept. |
 
+## Ranges among clusters
+
+[Ranges near the mean of Gaussian clusters](bugs/range-among-clusters-misses-matches.md) are *near* by their relative distance, and their nearest cell is near too, because it mixes the extreme members of several clusters.
+So no rule on distances fires. What differs is that the hits lie in cells that are far from each other. Share of the ranges of 40 matches that a rule sends to the scan, and their recall, with 300 queries of each kind:
+
+| Three cells of the hits, apart by | Near the mean (0.978 before) | Around a document | `text`, 4M |
+|---|---|---|---|
+| 2 squared radii | 100%, 1.000 | 3% | 6% |
+| **3** | 99%, 1.000 | 1% | 0% |
+| 4 | 92%, 0.999, but 0.992 for 5 matches | 0% | 0% |
+
+In vectors of rank 8, neighboring cells are that far apart, and 56% of the ranges scanned for nothing. A least relative distance of 0.16 ends that, and spares none of the others. At rank 16, 14% still scan.
+Only hits within the distance margin of the radius count, so a small radius among tiny clusters does not scan.
+
+## Filters that follow the clusters
+
+At 4M `text` vectors and the least effort, 9% of the queries with an opposed filter of 20% [end in a traversal](bugs/clustered-filter-ends-in-traversal.md). Recall and thousands of codes, for those 274 and for 600 with an independent filter:
+
+| Rule | Opposed, `k` = 10 | At 100 | Independent, `k` = 10 | At 100 |
+|---|---|---|---|---|
+| Before | 0.968, 27 | 0.968, 72 | 0.990, 20 | 0.975, 48 |
+| The hard margin after 3 beam widths | 0.981, 47 | 0.983, 133 | 0.993, 36 | 0.984, 119 |
+| Abandon above the expected rank | 0.987, 68 | 0.975, 89 | 0.991, 84 | 0.984, 134 |
+| Abandon after 3 beam widths | 0.987, 65 | 0.979, 99 | 0.993, 102 | 0.980, 82 |
+| **Abandon after 2, if the filter accepts an unexpected share of the expanded nodes** | 0.985, 58 | 0.983, 109 | 0.990, 21 | 0.975, 48 |
+
+I had expected the accepted share to be low in the failing searches. It is as often high: the traversal has entered one cluster of matches, and misses another. The hardest sixth of the independent filters keep
+0.93 at `k` = 100. Only the costly rules above help them, and their class as a whole has 0.975.
+
 ## What remains
 
 - **The scan is linear**, and only a frequent query [avoids it](listed-queries.md). A series query at 300,000 reads 0.49 as many bytes as a scan of all codes, and read 0.55 before its traversal ended early.
 - **The farthest sixth of the `text` queries had 0.94 at `k` = 10** at 19M. With the later seeds, one run at 18M measured 0.968 ± 0.005. Their missing neighbors share a rare word with them and lie in other categories. Three more levels give 0.968 for four times the cost, 256 seeded
   cells 0.942, and a cell search 0.964. [Calibration](stable-calibration.md) raises the effort for them.
 - Brand names on real embeddings miss one or two neighbors each, which no observation predicts well: the best caught 40% of those misses in 5% of the ordinary queries.
-- A range near the mean of many Gaussian clusters finds 0.97 to 0.985 of its matches, which are single extreme members of up to ten clusters.
-- Series queries were not measured above 600,000 vectors. Hits that are near by chance come nearer as an index grows, so the thresholds on the relative distance will catch fewer of them.
+- [A series among loose categories](bugs/series-among-loose-categories.md) is missed above 2^19 vectors.
+- Series queries in tight categories have 0.998 or more at 1M and 4M, with 300 first queries of each kind, and a scan for each that is not a product's own. They were not measured above that. Hits that are near by chance come nearer as an index grows, so the thresholds on the relative distance will catch fewer of them.
 - A search reads at least the vectors of its hits, which is 37 for the marketplace's mix of `k`. With 4 bits for each component it reads two to four times that, and a margin that is smaller by one standard deviation costs hard queries 0.01.

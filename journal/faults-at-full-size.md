@@ -35,6 +35,10 @@ The samples of the second column are the same queries on six processes, so they 
 0.968 ± 0.005. The effort fell to its least level within a minute of the first queries, and did not change in the next 30 minutes. No topic appeared, so these runs did not
 exercise [the fix of that collapse](bugs/hard-topic-makes-searches-exact.md).
 
+The writes are probably not why unrelated queries fell. At 4M and the least effort, 600 of them had 0.987 and 0.993 before 1.5M writes, and 0.986 and 0.992 afterwards. But the first column was measured one level above the least
+effort, at which 19.25M had [0.970 and 0.971](far-hits.md#at-19m). The second is within 0.011 of that, on 24 and 12 distinct queries. A hard margin that is wider by a tenth gained 0.001 and 0.005 at 4M, and
+doubled the codes of ordinary searches at K = 100, so it was not kept. The first queries at 4M had at least 0.989 in every class.
+
 ## A history under faults
 
 `bench record --workload marketplace --write-rate 5000 --search-rate 150 --seconds 370` ran on three voters, two replicas and a router. The nodes began on dd204213, and

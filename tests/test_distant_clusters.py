@@ -1,6 +1,7 @@
 """First queries whose neighbors lie in several clusters, or in none."""
 
 import numpy as np
+import pytest
 
 from harness import Node, encode_vector, wait_until
 from harness.recall import EmbeddingModel, GroundTruth, normalize_rows
@@ -95,6 +96,45 @@ def test_find_the_neighbors_of_a_profile_among_gaussian_clusters(primary: Node) 
 
     vectors, queries = sample_vectors(200_000), (sample_vectors(300) + sample_vectors(300)) / 2
     check_recall(primary, vectors, queries, "L2", 10)
+
+
+def test_find_99_percent_of_a_range_near_the_mean_of_gaussian_clusters(primary: Node) -> None:
+    random = np.random.default_rng(1)
+    centers, queries = random.standard_normal((150, 32)), 0.5 * random.standard_normal((200, 32))
+    vectors = random.choice(centers, 400_000) + 0.6 * random.standard_normal((400_000, 32))
+    load_index(primary, vectors, "L2")
+    squared_norms = (vectors**2).sum(axis=1)
+
+    def measure_recall(queries):
+        distances = (squared_norms - 2 * (vectors @ query) + query @ query for query in queries)
+        return measure_range_recall(primary, queries, distances)
+
+    assert measure_recall(vectors[:200]) >= 0.99
+    assert int(primary.get_info("stats")["search_code_scan_count"]) <= 20
+    assert measure_recall(queries) >= 0.99
+
+
+LARGE_INDEX_FAILURE = pytest.mark.xfail(reason="only a small index scans for them", strict=False)
+
+
+@pytest.mark.parametrize("row_count", [300_000, pytest.param(540_000, marks=LARGE_INDEX_FAILURE)])
+def test_find_the_series_of_a_product_among_loose_categories(primary: Node, row_count: int) -> None:
+    catalog = Catalog()
+    random, scales = catalog.random, normalize_rows((4.0 + np.arange(DIMENSION)[None]) ** -0.5)
+    centers = scales * random.standard_normal((500, DIMENSION), np.float32)
+    series = catalog.sample_directions(row_count // 600)
+
+    def sample_products(count):
+        offsets = scales * random.standard_normal((count, DIMENSION), np.float32)
+        return normalize_rows(random.choice(centers, count) + 1.1 * offsets)
+
+    vectors = sample_products(row_count)
+    vectors[: 12 * len(series)] += np.repeat(series, 12, axis=0)
+    vectors = random.permutation(normalize_rows(vectors))
+    load_index(primary, vectors, "COSINE")
+    queries = normalize_rows(sample_products(400) + random.choice(series, 400))
+    truths = (GroundTruth(vectors, range(row_count), part) for part in np.split(queries, 4))
+    assert np.mean([truth.measure_recall(primary) for truth in truths]) >= 0.95
 
 
 def test_find_the_matches_of_a_range_between_two_topics(primary: Node) -> None:
