@@ -211,17 +211,28 @@ def test_replace_an_unreadable_log_of_a_replica_that_has_followed_restarted_vote
     keys.check_node(replica.start())
 
 
+LACKS_FIRST_INDEX = pytest.mark.xfail(
+    reason="the state does not show that the checkpoint is of the current generation",
+    strict=False,
+)
+
+
+@pytest.mark.parametrize("has_later_leader", [False, pytest.param(True, marks=LACKS_FIRST_INDEX)])
 def test_replace_an_unreadable_log_of_a_replica_that_has_missed_a_failover(
-    cluster: Cluster,
+    cluster: Cluster, has_later_leader: bool
 ) -> None:
-    primary, *others = voters = cluster.start_voters()
+    primary, *_ = voters = cluster.start_voters()
     replica = cluster.start_replica(*voters).wait_for_all_vectors()
     keys = StoredKeys(cluster.wait_for_primary(voters), key_count=200)
     wait_for_stored_leader([replica], cluster.wait_for_primary(voters))
     write_batch(cluster, voters, keys)
     save_checkpoints([replica], keys)
+    if has_later_leader:
+        primary.execute("FAILOVER")
+        primary = cluster.wait_for_primary(voters[1:])
+        wait_for_stored_leader([replica], primary)
     kill_nodes([replica, primary])
-    write_batch(cluster, others, keys)
+    write_batch(cluster, [voter for voter in voters if voter is not primary], keys)
     wait_until_voting(primary.start())
     preload_failing_reads(cluster, [replica]).hardlink_to(find_file(replica, "log/*.segment"))
 
