@@ -85,7 +85,7 @@ def test_open_a_stored_directory_with_another_shard_count(
     check_searches(primary, documents)
     index_info = primary.execute("FT.INFO", "i")
     analyzer_version = index_info[index_info.index(b"analyzer_version") + 1]
-    assert analyzer_version == (1 if archive_path.stem <= "version-3" else 2)
+    assert analyzer_version == {"version-4": 2, "version-5": 3}.get(archive_path.stem, 1)
 
     # The stored index is small enough for exact searches. A larger one is searched on its links.
     new_documents = {f"d:{seed}": generate_document(seed) for seed in NEW_DOCUMENT_SEEDS}
