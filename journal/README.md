@@ -120,6 +120,7 @@ product as it is.
 - [Backups to object storage: blocks, the log, and locks](backup-repository.md)
 - [Backups read what they trust](backups-read-what-they-trust.md)
 - [Filter indexes that grow with their content](filter-memory.md)
+- [Counting the repetitions of rare words](repeat-counts.md)
 
 ## Clients
 
@@ -162,6 +163,7 @@ product as it is.
 - [The main job at full size, in 0.5.0](full-size-0.5.0.md)
 - [Runs of version 0.4.0](runs-of-0.4.0.md)
 - [Faults, recall and backups at full size](faults-at-full-size.md)
+- [The final check at full size](final-check-at-full-size.md)
 
 ## Bugs
 

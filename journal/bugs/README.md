@@ -201,7 +201,7 @@ released or checked; the commit after it restores 5ac28ac.
 - [An absent replica lets a dropped index's vectors move into memory](absent-replica-triggers-evacuation.md)
 - [A `remote` replica stores the vectors that it redoes](remote-redo-stores-vectors.md)
 - [Memory in the allocator's partly used pages](uncounted-memory.md) (open)
-- [A node with its files on a tmpfs was killed while it was filled](tmpfs-kills-node.md) (open for one large record)
+- [A node with its files on a tmpfs was killed while it was filled](tmpfs-kills-node.md)
 - [Stalled uploads refused other clients' large requests for good](stalled-upload-holds-budget.md)
 - [Deletes get `OOM` once another program has taken the disk reserve](deletes-refused-on-exhausted-disk.md) (open)
 - [A replica without vectors cannot search without a holder](no-reachable-holder.md) (open)
@@ -355,4 +355,17 @@ released or checked; the commit after it restores 5ac28ac.
 - [A users file whose lines end in a carriage return lost its users](users-file-with-carriage-returns.md)
 - [Bug 89: a round trip of over 1.2 s left no primary](very-distant-nodes.md)
 - [Under a new primary, a replica of 0.4.0 kept a low recall](former-replica-has-low-recall.md)
-- [A range near the mean of many clusters misses over 1% of its matches (open)](range-among-clusters-misses-matches.md)
+- [A range near the mean of many clusters missed over 1% of its matches](range-among-clusters-misses-matches.md)
+- [A primary whose writes were late still got routed searches](busy-primary-gets-routed-searches.md)
+- [A filter that rejects most neighbors ended in a traversal that missed clusters](clustered-filter-ends-in-traversal.md)
+- [With `SQ4`, a range missed 1.3% of its matches](fine-codes-miss-range-matches.md)
+- [Large values were copied before the free memory was checked](large-copies-before-the-check.md)
+- [A lone primary on an old disk escaped its fence by adding a voter](old-primary-adds-voter.md)
+- [Replicas that miss `UPGRADE FINALIZE` stay ready](outdated-replicas-stay-ready.md)
+- [A large routed read waited for memory that it held itself](routed-replies-wait-for-own-memory.md)
+- [A saturated disk counted as hung](saturated-disks-fail-routed-reads.md)
+- [A memory check stalled writes while it read a graph](scrub-stalls-writes.md)
+- [A product of a small series misses its series among loose categories (open above 2^19 vectors)](series-among-loose-categories.md)
+- [A node that stopped failed the routed reads that were over 3 s old](stopping-node-fails-old-routed-reads.md)
+- [The benchmark of a sync spent minutes on its final check](sync-benchmark-checks-for-minutes.md)
+- [A node gave up an unreadable log for one that lacked its writes](unreadable-log-yields-to-old-disks.md)
