@@ -12,6 +12,8 @@
 
 **What remains.** Several old voters that add one are therefore not stopped: a replica that ends among such entries has the log of one that ends among lost commits. And if the disk was copied after the leadership's last record, the two ends are equal. [No rule decides that case](../limits-of-forces-and-old-disks.md#an-old-disk-of-a-stopped-primary-that-adds-a-voter).
 
+A lone primary that has ever had another voter, by a force or a removal too, is not stopped either, as a further tester showed. That part can be fixed, by recording in the lineage which leaderships had one voter.
+
 **Cost.** A group that has grown from an old disk stops until one node is forced, however long ago that was. Primaries and replicas of 0.4.0 ignore the field.
 
 **Tests.** `tests/failover/test_old_lone_primary.py`, in both directions. The simulation's claims have the field, so its random runs show that it stops no correct group.
