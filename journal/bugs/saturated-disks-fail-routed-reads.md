@@ -21,6 +21,6 @@
 | Return first attempts | 1.4 s | 244 answers; errors after a stall of 2 s |
 | **Return first attempts if a ready node has its vectors in memory** | As the preceding row | As the first row |
 
-**What remains.** If all nodes are in disk mode, the reads in a slow disk's queue wait for it. A node does not know the latency of another's disk. That needs a throttled device, and has no test in the suite.
+**What remains.** If all nodes are in disk mode, or a read moves to a second slow disk (a third tester saw 20 s), the reads in a slow disk's queue wait for it. A node does not know the latency of another's disk. That needs a throttled device, and has no test in the suite.
 
 **Tests.** `report_no_stall_while_a_long_queue_advances` in `crates/disk/src/read_stall.rs`, and `return_a_rerouted_batch_only_after_a_long_stall` in `crates/server/src/forwarding/disk_stall.rs`.
