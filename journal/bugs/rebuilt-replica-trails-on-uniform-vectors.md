@@ -8,6 +8,6 @@ Found by independent testers (models), of earlier bugs and of recall.
 
 **Fix.** [Three weakly isolated hits](../far-hits.md#further-shapes) lead to a scan if the search has measured an eighth of its candidates. The two nodes now have 0.998 and 1.
 
-**Cost.** All such searches scan, in place of 60 to 90%. In an index too large for that, the two graphs can still differ; this was not measured.
+**Cost.** All such searches scan, in place of 60 to 90%. At 600,000 vectors both nodes scan too, and have 1.000 from the first query. Their filtered effort stayed the widest one, so a search read 1.9M codes. Larger indexes were not measured.
 
 **Test.** None in the project. The tester's script, which starts both nodes, passes.
