@@ -11,8 +11,9 @@ resume when that program frees space.
 A ballast file was rejected, because it frees its space for the other program as well.
 
 
-**Second step.** Below that, a leadership accepts deletes whose records take 1 MiB in all, while 2 MiB are free. Each record is compared with the rest of that allowance before it is proposed, no background batch is planned,
-and the log allocates nothing ahead. So `FLUSHALL` and a `SAVE` free a disk with 3 MiB left. With no free block no delete can be logged; keeping blocks allocated for that was not built.
+**Second step.** Below that, `FLUSHALL` is accepted while 2 MiB are free, and the log allocates nothing ahead. So a flush and a `SAVE` free a disk with 3 MiB left.
 
-**Test.** In `tests/storage/test_full_disk.py`: `test_free_the_disk_by_a_flush_in_its_last_space`, `test_leave_the_space_for_a_restart_after_many_deletes`, and
-`test_delete_after_another_program_has_taken_the_reserve`, whose case without free space is expected to fail.
+**What failed.** That step first accepted all deletes whose records took 1 MiB in all. An independent tester (a model) made a payload table sparse with 18 of them. The first record after a restart then included
+a step of its compaction and filled the disk, so the node did not become primary. That was worse than the refusal. A flush leaves no such work.
+
+**Test.** In `tests/storage/test_full_disk.py`: `test_free_the_disk_by_a_flush_in_its_last_space`, and `test_delete_after_another_program_has_taken_the_reserve`, whose case with 4 MiB is expected to fail.

@@ -237,22 +237,24 @@ def test_keep_the_only_copy_on_a_tmpfs_whose_log_leaves_no_memory_for_it(
         assert node.restart().wait_until_serving().execute("DBSIZE") == 40
 
 
-@pytest.mark.parametrize("is_overwrite", [False, True])
+@pytest.mark.parametrize("second_key", [None, "key", "other"])
 def test_stop_before_one_record_that_does_not_fit_beside_a_tmpfs(
-    cgroup: Path, cluster: Cluster, is_overwrite: bool
+    cgroup: Path, cluster: Cluster, second_key: str | None
 ) -> None:
-    """The tags of one value take about 180 MiB. An overwrite needs no memory for a second set."""
+    """The tags of one value take about 180 MiB. A replacement needs no memory for a second set."""
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, contextlib.ExitStack() as stack:
         node = join_cgroup(cluster.create_node(data_dir=directory, max_memory="1gb"), cgroup)
         stack.callback(node.kill)
         cluster.wait_for_primary([node.start()]).execute("FT.CREATE", "i", "SCHEMA", "f", "TAG")
-        for seed in range(1 + is_overwrite):
-            node.execute("HSET", "key", "f", random.Random(seed).randbytes(10 * MIB).hex(",", 4))
+        for seed, key in enumerate(filter(None, ["key", second_key])):
+            tags = random.Random(seed).randbytes(10 * MIB).hex(",", 4)
+            with node.connect() as client:
+                client.pipeline().delete("key").hset(key, "f", tags).execute()
         node.kill()
         filler_path = Path(directory, "filler")
-        fill_tmpfs(node, filler_path, (550 if is_overwrite else 820) * MIB)
+        fill_tmpfs(node, filler_path, (520 if second_key else 820) * MIB)
         node.start()
-        if not is_overwrite:
+        if not second_key:
             wait_until(lambda: "files on a tmpfs" in get_detail(node), "the sizes")
             filler_path.unlink()
             node.restart()

@@ -4,10 +4,11 @@
 //! [`Target`] names. The transport has compared the cluster names before.
 
 use minicbor::{Decode, Encode};
+use serde::de::DeserializeOwned;
 use std::time::Duration;
 use vecgraft_memory::MemoryReservation;
 use vecgraft_model::{NodeAddress, NodeRole, Position};
-use vecgraft_transport::{PeerConnection, Service, Transport, TransportError};
+use vecgraft_transport::{Packed, PeerConnection, PeerReader, Service, Transport, TransportError};
 
 /// A peer that has owed a message for this long counts as failed.
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -17,6 +18,8 @@ pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: f32 = 4e6;
 /// A shorter frame of requests is received whatever the free memory.
 const MIN_RESERVED_FRAME_BYTES: usize = 4 << 20;
+/// Large writes of other clients can be refused while a silent peer keeps its reservation.
+const RESERVED_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reserves the memory of a frame of requests, and of their decoded copy. No connection of this process
 /// is charged for them.
@@ -24,6 +27,18 @@ pub(crate) fn reserve_frame(byte_count: usize) -> Option<MemoryReservation> {
     let mut reservation = MemoryReservation::default();
     (byte_count < MIN_RESERVED_FRAME_BYTES || reservation.try_grow_to(2 * byte_count, 0))
         .then_some(reservation)
+}
+
+/// Fails if the peer pauses inside a frame for which memory is reserved.
+pub(crate) async fn receive_reserved_frame<Message: DeserializeOwned>(
+    reader: &mut PeerReader,
+    reservation: &MemoryReservation,
+) -> Result<Message, TransportError> {
+    let Packed(message) = match reservation.get_bytes() {
+        0 => reader.receive().await?,
+        _ => reader.receive_unless_idle(RESERVED_FRAME_TIMEOUT).await?,
+    };
+    Ok(message)
 }
 
 /// Returns the time that a timeout allows in addition for a message of `byte_count`.

@@ -5,7 +5,7 @@
 //! | Below 2 × `min_free_bytes` | Nothing is retained for other nodes, and segments are small |
 //! | Below `min_free_bytes`, or as little as half of it if slots are reusable | Only deletes |
 //! | Below an eighth of it, on a node that follows | The log waits for a checkpoint |
-//! | Any, with less than a tenth of `min_free_bytes` free in all | Only a few small deletes |
+//! | Any, with less than a tenth of `min_free_bytes` free in all | Only `FLUSHALL` |
 
 use crate::state::Shared;
 use std::sync::atomic::Ordering::Relaxed;

@@ -45,12 +45,23 @@ impl Store {
         exceeds_max(row_bytes).then_some((record_bytes + row_bytes) as u64)
     }
 
-    /// Returns a low estimate of the memory of the terms of the values that `record` overwrites.
+    /// Returns a low estimate of the memory of the terms of the values that `record` overwrites or deletes.
     pub fn estimate_replaced_bytes(&self, record: &[u8]) -> u64 {
         let (state, mut terms) = (self.state.read(), TermCounter::default());
         let record = Record::decode_record(record);
-        for document in record.iter().flat_map(Record::list_new_documents) {
-            let key = document.get_key();
+        let changes = record.iter().flat_map(|record| {
+            (record
+                .changes
+                .iter()
+                .map(|own| (own.get_key(), own.get_document())))
+            .chain(
+                record
+                    .patches
+                    .iter()
+                    .map(|own| (own.body.get_key(), Some(own.body))),
+            )
+        });
+        for (key, document) in changes {
             let Some(stored) = state
                 .keyspace
                 .find_document(KeyHash::compute_hash(key), key)
@@ -62,8 +73,8 @@ impl Store {
                 .flat_map(|index| &index.definition.fields);
             for (table_hash, field) in (0..).zip(fields).filter(|(_, field)| has_terms(field)) {
                 if let Some(old_value) = stored.find_inline_value(&field.identifier)
-                    && (document.find_inline_value(&field.identifier))
-                        .is_some_and(|value| value != old_value)
+                    && document.and_then(|own| own.find_inline_value(&field.identifier))
+                        != Some(old_value)
                 {
                     terms.add_value(table_hash, &field.kind, old_value);
                 }

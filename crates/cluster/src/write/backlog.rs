@@ -11,7 +11,7 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
-use vecgraft_model::{CommandError, DataCommand, Transaction, TransactionResult};
+use vecgraft_model::{CommandError, DataCommand, Transaction, TransactionResult, WriteCommand};
 use vecgraft_store::{Maintenance, NeighborHints, ReplyCharge};
 
 pub(super) const MAX_BATCH_TRANSACTION_COUNT: usize = 1024;
@@ -54,10 +54,20 @@ impl Batch {
 
     /// Keeps only the transactions that can help to free disk space.
     pub fn fail_writes_that_add_data(&mut self, error: CommandError) {
+        self.fail_writes_with(DataCommand::can_add_data, error);
+    }
+
+    /// Keeps only the transactions that leave nothing for background work to write.
+    pub fn fail_writes_except_flushes(&mut self, error: CommandError) {
+        let is_other = |own: &_| !matches!(own, DataCommand::Write(WriteCommand::FlushAll));
+        self.fail_writes_with(is_other, error);
+    }
+
+    fn fail_writes_with(&mut self, is_refused: fn(&DataCommand) -> bool, error: CommandError) {
         let mut refused = Self::default();
         let transactions = take(&mut self.transactions).into_iter();
         for (transaction, sender) in transactions.zip(take(&mut self.reply_senders)) {
-            let batch = match transaction.iter().any(DataCommand::can_add_data) {
+            let batch = match transaction.iter().any(is_refused) {
                 true => &mut refused,
                 false => &mut *self,
             };

@@ -30,8 +30,8 @@ const IDLE_INTERVAL: Duration = Duration::from_millis(10);
 const BACKGROUND_DELAY: Duration = Duration::from_millis(2);
 /// How often an idle pipeline updates the limit that the node's status names.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
-/// What deletes may take in all of the disk space that is kept for a restart. It lets an operator
-/// shrink the data until a checkpoint fits.
+/// What `FLUSHALL` may take in all of the disk space that is kept for a restart. A checkpoint then fits.
+/// Other deletes can leave background work, which the first record after a restart would include.
 const DELETE_ALLOWANCE_BYTES: u64 = 1 << 20;
 
 type ProposalSender = UnboundedSender<(Commit, ProposedBatch)>;
@@ -229,6 +229,9 @@ impl<'a> Pipeline<'a> {
         }
         match admission {
             Admission::Everything => {}
+            Admission::NoGrowth(error) if allowance_bytes.is_some() => {
+                batch.fail_writes_except_flushes(error)
+            }
             Admission::NoGrowth(error) => batch.fail_writes_that_add_data(error),
             Admission::Nothing(error) => {
                 let lacks_quorum = matches!(error, CommandError::NoReplicas(_));
@@ -273,7 +276,7 @@ impl<'a> Pipeline<'a> {
             .or_else(|| self.planner.describe_blocked_backfill(&self.store));
     }
 
-    /// Returns what deletes may still add to the log, if the disk has only the space for a restart.
+    /// Returns what flushes may still add to the log, if the disk has only the space for a restart.
     fn measure_delete_allowance(&self) -> Option<u64> {
         let free_bytes = self.context.log.measure_last_free_bytes()?;
         Some(match free_bytes < 2 * DELETE_ALLOWANCE_BYTES {

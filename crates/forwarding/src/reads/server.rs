@@ -16,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use vecgraft_memory::MemoryReservation;
 use vecgraft_transport::{Packed, PeerConnection, TransportError};
 
-use crate::link::{CLOSE_TIMEOUT, reserve_frame};
+use crate::link::{CLOSE_TIMEOUT, receive_reserved_frame, reserve_frame};
 
 /// No batch starts while a link has this many unsent replies.
 const MAX_OUTBOX_BYTES: usize = 4 * MAX_FRAME_BYTES;
@@ -116,8 +116,10 @@ pub async fn serve_reads(
     let became_active = Notify::new();
     let receive_messages = async {
         loop {
-            let _reservation = wait_for_frame_memory(reader.wait_for_header().await?).await?;
-            for message in reader.receive::<Packed<Vec<ReadMessage>>>().await?.0 {
+            let reservation = wait_for_frame_memory(reader.wait_for_header().await?).await?;
+            for message in
+                receive_reserved_frame::<Vec<ReadMessage>>(&mut reader, &reservation).await?
+            {
                 let (batch_id, batch) = match message {
                     ReadMessage::Execute(batch_id, batch) => (batch_id, batch),
                     ReadMessage::ExecuteInOverload(batch_id, mut batch) => {

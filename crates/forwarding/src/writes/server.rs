@@ -4,7 +4,7 @@ use super::messages::{Round, RoundPrefix, WriteReply};
 use super::prepared::{ConflictCheck, PreparedWrites};
 use super::reservations::KeyReservations;
 use super::scope::WriteScope;
-use crate::link::{CLOSE_TIMEOUT, IDLE_TIMEOUT, reserve_frame};
+use crate::link::{CLOSE_TIMEOUT, IDLE_TIMEOUT, receive_reserved_frame, reserve_frame};
 use crate::{EncodedRequest, LinkError, RequestOutcome, WriteLinkRequest};
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -196,7 +196,10 @@ async fn receive_round(
 ) -> Result<(Round, Result<MemoryReservation, CommandError>), TransportError> {
     let byte_count = reader.wait_for_header().await?;
     if let Some(reservation) = reserve_frame(byte_count) {
-        return Ok((reader.receive::<Packed<Round>>().await?.0, Ok(reservation)));
+        return Ok((
+            receive_reserved_frame(reader, &reservation).await?,
+            Ok(reservation),
+        ));
     }
     // A write of this size is alone in its round.
     let Packed::<RoundPrefix>((decisions, validity, write_count)) =
