@@ -15,8 +15,9 @@ class HangingDisk:
         self._hang_path = library_path.with_name("hang")
         self._hung_read_path = library_path.with_name("hung-read")
         source_path = Path(__file__).with_suffix(".c")
-        command = [require_program("cc"), "-shared", "-fPIC", "-o", library_path, source_path]
-        subprocess.run(command, check=True)
+        subprocess.run(
+            [require_program("cc"), "-shared", "-fPIC", "-o", library_path, source_path], check=True
+        )
         node.environment |= {
             "LD_PRELOAD": str(library_path),
             "HANG_PATH": str(self._hang_path),
