@@ -369,3 +369,4 @@ released or checked; the commit after it restores 5ac28ac.
 - [A node that stopped failed the routed reads that were over 3 s old](stopping-node-fails-old-routed-reads.md)
 - [The benchmark of a sync spent minutes on its final check](sync-benchmark-checks-for-minutes.md)
 - [A node gave up an unreadable log for one that lacked its writes](unreadable-log-yields-to-old-disks.md)
+- [One range seemed to count half of its matches (the checker was wrong)](range-counted-half-once.md)

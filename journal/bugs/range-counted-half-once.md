@@ -1,12 +1,12 @@
-# One range counted half of its matches (open, not reproduced)
+# One range seemed to count half of its matches (the checker was wrong)
 
-**Found by** the history checker, in one run under faults with a link delay of 10 ms.
+**Found by** the history checker of an independent tester (a model), in one run under faults with a link delay of 10 ms.
 
-**How it showed.** A voter in memory mode counted 416 of 836 matches, for an `IP` range of radius 0 with a filter of two tags. The index had been created during the run, over existing keys.
-That one search lowered the node's recall of ranges to 0.983. Three of the other 4,219 ranges missed matches: 9 of 23, 2 of 133 and 1 of 232.
+**How it showed.** A voter counted 416 matches of a filtered `IP` range, and the checker expected 836. That one search lowered the node's recall of ranges to 0.983.
 
-**Cause.** Unknown. An index of that size is searched by a scan of its codes, so their lower bounds or the list of candidates are the suspects.
+**Wrong guess.** The index was new and small, so the lower bounds of its codes were suspected. On one node, 118,000 such ranges found every match.
 
-**Tried.** On one node without faults, 19,000 such ranges under updates found every match. So did 99,000 with that query and a filter of two tags, on 98 indexes that were backfilled and grew meanwhile.
+**Cause.** Half of the keys, 2,441, had expired 0.7 s before the reply. The checker takes the earliest time of the cluster that no read of a position contradicts, and a range with too few matches
+contradicts none. So it still counted those keys. The record shows that they had expired: none of them is among the 40 hits of three nodes at that position, or the 40 hits of an earlier one.
 
-**Test.** None, because no case repeats it.
+**Check.** With the expiry in effect from that position on, the same record passes, and that range has every match. The product is unchanged.
