@@ -8,7 +8,7 @@ mod status;
 mod upgrade;
 
 use clap::Parser;
-use mimalloc::sys::mi_option_purge_delay;
+use mimalloc::sys::{mi_option_page_max_reclaim, mi_option_purge_delay};
 use std::process::ExitCode;
 use std::time::Duration;
 use vecgraft_memory::{ReleasingAllocator, get_spare_memory_bytes, measure_free_memory};
@@ -76,9 +76,18 @@ fn start_allocator_purges() {
     let _ = vecgraft_threads::roles::ALLOCATOR.spawn(run_purges);
 }
 
+/// A thread that frees a block of a page that it filled owns that page again, by default without a limit.
+/// Blocks that other threads then free return only when the owner allocates, which an idle thread never does.
+fn limit_reclaimed_pages() {
+    /// For each thread and block size.
+    const MAX_RECLAIMED_PAGE_COUNT: std::ffi::c_long = 4;
+    mimalloc::option_set(mi_option_page_max_reclaim, MAX_RECLAIMED_PAGE_COUNT);
+}
+
 fn prepare_server_process() {
     // Without the handlers, a fatal signal only leaves no line.
     let _ = vecgraft_threads::install_fatal_signal_handlers();
+    limit_reclaimed_pages();
     start_allocator_purges();
 }
 
@@ -117,5 +126,24 @@ mod tests {
     #[test]
     fn define_consistent_flags() {
         <super::Command as clap::CommandFactory>::command().debug_assert();
+    }
+
+    #[test]
+    fn return_the_pages_of_an_idle_thread_whose_blocks_another_frees() {
+        const BLOCK_BYTES: usize = 512;
+        const TOTAL_BYTES: usize = 128 << 20;
+        vecgraft_memory::set_process_memory_limit(u64::MAX).unwrap();
+        super::prepare_server_process();
+        let mut blocks = vec![vec![1_u8; BLOCK_BYTES]; TOTAL_BYTES / BLOCK_BYTES];
+        (blocks.iter_mut().step_by(16)).for_each(|block| *block = Vec::new());
+        let old_free_bytes = super::measure_free_memory();
+        let free_blocks = move || {
+            drop(blocks);
+            mimalloc::collect(true);
+            super::measure_free_memory()
+        };
+        let free_bytes = std::thread::spawn(free_blocks).join().unwrap();
+        let returned_bytes = free_bytes.saturating_sub(old_free_bytes);
+        assert!(returned_bytes > TOTAL_BYTES as u64 / 2, "{returned_bytes}");
     }
 }
