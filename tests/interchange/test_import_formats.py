@@ -270,6 +270,20 @@ def test_refuse_a_list_of_numbers_with_a_nan_without_an_index(primary, tmp_path)
     assert primary.execute("DBSIZE") == 0
 
 
+def test_treat_a_nan_in_a_short_parquet_list_as_a_null(primary, tmp_path):
+    arguments = f"import a.parquet --address {primary.address}"
+    columns = {"id": [1, 2], "v": [[0.5] * 40] * 2}
+    sizes = [[1.5, 2.5, 3.5], [10.5, np.nan, 3.5]]
+    pq.write_table(pa.table({**columns, "size": sizes}), tmp_path / "a.parquet")
+    assert "element 1 is 'null'" in run_command(arguments, tmp_path, 1)
+    assert primary.execute("DBSIZE") == 0
+
+    sizes[1] = [np.nan] * 3
+    pq.write_table(pa.table({**columns, "size": sizes}), tmp_path / "a.parquet")
+    run_command(arguments, tmp_path)
+    assert [primary.execute("HGET", f"doc:{n}", "size") for n in (1, 2)] == [b"1.5,2.5,3.5", None]
+
+
 def test_check_the_first_rows_of_several_files_before_writing(primary, tmp_path):
     primary.execute(*f"FT.CREATE i PREFIX 1 doc: SCHEMA {SCHEMA}".split())
     (tmp_path / "a.jsonl").write_text(format_lines(ROWS))

@@ -101,6 +101,12 @@ impl<'a> FieldRules<'a> {
                 text.as_bytes().into()
             }
             Value::Boolean(is_true) if self.is_numeric => vec![b'0' + u8::from(*is_true)].into(),
+            // A NaN becomes a missing element, so the rules of such lists apply.
+            Value::Floats(floats, source) if floats.iter().any(|float| float.is_nan()) => {
+                let list = Value::List(source.list_elements(floats));
+                let bytes = self.encode_value(&list, is_verbatim)?;
+                return Ok(bytes.map(|bytes| bytes.into_owned().into()));
+            }
             Value::Floats(floats, source) => {
                 self.join_elements(&source.list_elements(floats))?.into()
             }
