@@ -358,6 +358,15 @@ def test_aggregate_the_nearest_neighbors(nodes):
     }
 
 
+def test_sort_by_the_default_distance_name_of_a_range(nodes):
+    query, parameters = "@v:[VECTOR_RANGE 50 $q]", ("PARAMS", 2, "q", encode_vector([0, 0]))
+    for steps in ["LOAD 3 @__v_score AS d", "LOAD 1 @__v_score APPLY @__v_score AS d"]:
+        rows = aggregate(nodes, query, f"{steps} SORTBY 1 @d", *parameters)
+        assert [row["d"] for row in rows] == [str(n * n) for n in [1, 2, 3, 5, 6, 7]]
+    rows = aggregate(nodes, query, "LOAD 1 @__key", *parameters)
+    assert {name for row in rows for name in row} == {"__key"}
+
+
 def test_list_the_tags_of_a_field(nodes):
     for node in nodes:
         assert node.execute("FT.TAGVALS", "i", "color") == [b"blue", b"green", b"red"]

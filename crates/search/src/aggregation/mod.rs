@@ -17,6 +17,7 @@ mod scan;
 mod value_cache;
 
 pub(crate) use pipeline::PipelineRun;
+pub(crate) use properties::ScoreNames;
 pub use value_cache::remove_idle_value_caches;
 
 use crate::{SearchContext, search_at_pin};
@@ -79,7 +80,7 @@ fn run_pipeline(
         (search.sort_order, end_rank) = (limit.sort_order, limit.hit_count);
     }
     // Only the order of a plain filter is cheap to resume.
-    let is_paged = list_score_names(&search).is_empty()
+    let is_paged = list_score_names(&search).yielded.is_empty()
         && !search.has_vector_clause()
         && search.sort_order.is_none();
     search.projection = run.get_projection();
@@ -130,7 +131,8 @@ pub(crate) fn list_tags_at_pin(
         }],
         ..Pipeline::default()
     };
-    let mut run = PipelineRun::bind_pipeline(&pipeline, &index.definition, &[])?;
+    let score_names = ScoreNames::default();
+    let mut run = PipelineRun::bind_pipeline(&pipeline, &index.definition, &score_names)?;
     run.group_by_tags(field.kind.clone());
     let groups = run_pipeline(store, pin, &[], index, search, run, context)?;
     let (mut tags, mut memory) = (Vec::new(), memory::PipelineMemory::default());
@@ -144,19 +146,31 @@ pub(crate) fn list_tags_at_pin(
 }
 
 /// Lists the names under which the hits of `search` carry numbers.
-fn list_score_names(search: &SearchRequest) -> Vec<Bytes> {
-    let mut names = Vec::from_iter(search.knn.iter().map(|knn| {
-        let create_default_name = || [b"__", &knn.attribute[..], b"_score"].concat().into();
-        knn.score_field.clone().unwrap_or_else(create_default_name)
+fn list_score_names(search: &SearchRequest) -> ScoreNames {
+    let mut names = ScoreNames::default();
+    names.yielded.extend(search.knn.iter().map(|knn| {
+        (knn.score_field.clone()).unwrap_or_else(|| format_default_name(&knn.attribute))
     }));
     append_range_names(&search.filter, &mut names);
-    names.extend((search.scoring.usage == ScoreUse::Field).then_some(SCORE_FIELD.into()));
+    (names.yielded).extend((search.scoring.usage == ScoreUse::Field).then_some(SCORE_FIELD.into()));
     names
 }
 
-fn append_range_names(filter: &Filter, names: &mut Vec<Bytes>) {
-    if let Filter::VectorRange { score_field, .. } = filter {
-        names.extend(score_field.clone());
+fn format_default_name(attribute: &[u8]) -> Bytes {
+    [b"__", attribute, b"_score"].concat().into()
+}
+
+fn append_range_names(filter: &Filter, names: &mut ScoreNames) {
+    if let Filter::VectorRange {
+        attribute,
+        score_field,
+        ..
+    } = filter
+    {
+        match score_field {
+            Some(name) => names.yielded.push(name.clone()),
+            None => names.loadable.push(format_default_name(attribute)),
+        }
     }
     (filter.get_operands().iter()).for_each(|operand| append_range_names(operand, names));
 }

@@ -3,6 +3,7 @@
 //! A row is one value for each slot. It passes the steps until a `GROUPBY` or a `SORTBY` keeps it, and
 //! those yield their own rows once the input has ended.
 
+use super::ScoreNames;
 use super::arrange::RowSorter;
 use super::batches::{GroupFinder, RowBatch, SlotColumn};
 use super::expression::BoundExpression;
@@ -100,11 +101,10 @@ fn bind_step(step: &PipelineStep, properties: &mut Properties) -> Result<Step, C
 }
 
 impl<'a> PipelineRun<'a> {
-    /// `score_names` are the numbers that each hit carries beside its hash fields.
     pub fn bind_pipeline(
         pipeline: &Pipeline,
         definition: &'a IndexDefinition,
-        score_names: &[Bytes],
+        score_names: &ScoreNames,
     ) -> Result<Self, CommandError> {
         let mut properties = Properties::new(pipeline, definition, score_names);
         let (mut steps, mut slot_count) = (Vec::new(), properties.names.len());

@@ -4,6 +4,15 @@ use bytes::Bytes;
 use vecgraft_filter::parse_numeric;
 use vecgraft_model::*;
 
+/// The names of the numbers that each hit carries beside its hash fields.
+#[derive(Default)]
+pub(crate) struct ScoreNames {
+    /// Every row has these.
+    pub yielded: Vec<Bytes>,
+    /// A row has these only if the pipeline loads them.
+    pub loadable: Vec<Bytes>,
+}
+
 /// A slot that is filled from the hit.
 pub(super) struct Input {
     pub slot_index: usize,
@@ -31,7 +40,7 @@ impl Input {
 /// The properties of the rows at one step.
 pub(super) struct Properties<'a> {
     definition: &'a IndexDefinition,
-    score_names: &'a [Bytes],
+    score_names: &'a ScoreNames,
     loads_all_fields: bool,
     /// By slot index.
     pub names: Vec<Bytes>,
@@ -44,7 +53,7 @@ impl<'a> Properties<'a> {
     pub fn new(
         pipeline: &Pipeline,
         definition: &'a IndexDefinition,
-        score_names: &'a [Bytes],
+        score_names: &'a ScoreNames,
     ) -> Self {
         let mut properties = Self {
             definition,
@@ -56,7 +65,8 @@ impl<'a> Properties<'a> {
         };
         let loaded_names = (pipeline.loaded_fields.iter())
             .map(|field| (field.alias.as_ref().unwrap_or(&field.name), &field.name));
-        for (name, source_name) in score_names.iter().zip(score_names).chain(loaded_names) {
+        let yielded_names = &score_names.yielded;
+        for (name, source_name) in yielded_names.iter().zip(yielded_names).chain(loaded_names) {
             if !properties.names.contains(name) {
                 properties.add_input(name, source_name);
             }
@@ -71,7 +81,8 @@ impl<'a> Properties<'a> {
     }
 
     fn add_input(&mut self, name: &Bytes, source_name: &Bytes) {
-        let is_score = self.score_names.contains(source_name);
+        let is_score = self.score_names.yielded.contains(source_name)
+            || self.score_names.loadable.contains(source_name);
         let field_index = self.find_field_index(source_name).filter(|_| !is_score);
         self.inputs.push(Input {
             slot_index: self.names.len(),

@@ -1,11 +1,10 @@
 //! `FT.HYBRID`: a vector search and a text search at one position, whose fused hits feed a pipeline.
 
-use crate::aggregation::PipelineRun;
+use crate::aggregation::{PipelineRun, ScoreNames};
 use crate::order::encode_distance;
 use crate::projection::ScoreColumn;
 use crate::resolve::Proposal;
 use crate::{Collector, Hit, Interruption, Search, SearchContext, search_at_pin};
-use bytes::Bytes;
 use hashbrown::HashMap;
 use std::time::Instant;
 use vecgraft_model::*;
@@ -65,17 +64,20 @@ fn bind_pipeline<'a>(
         &request.vector_score_name,
         &request.fused_score_name,
     ];
-    let mut score_names = Vec::<Bytes>::new();
+    let mut score_names = ScoreNames::default();
     for name in names.into_iter().flatten() {
         let is_field = |field: &FieldDefinition| field.attribute == name;
         let is_reserved = name == KEY_FIELD || name == SCORE_FIELD;
-        if is_reserved || score_names.contains(name) || definition.fields.iter().any(is_field) {
+        if is_reserved
+            || score_names.yielded.contains(name)
+            || definition.fields.iter().any(is_field)
+        {
             return Err(CommandError::Invalid(format!(
                 "YIELD_SCORE_AS {} already names a score, the key or a field of the schema",
                 quote_bytes(name)
             )));
         }
-        score_names.push(name.clone());
+        score_names.yielded.push(name.clone());
     }
     let mut pipeline = request.pipeline.clone();
     let has_load = pipeline.loads_all_fields || !pipeline.loaded_fields.is_empty();
@@ -91,7 +93,7 @@ fn bind_pipeline<'a>(
     {
         return Ok(run);
     }
-    score_names.push(SCORE_FIELD.into());
+    score_names.yielded.push(SCORE_FIELD.into());
     PipelineRun::bind_pipeline(&pipeline, definition, &score_names)
 }
 
