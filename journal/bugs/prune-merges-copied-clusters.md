@@ -12,7 +12,7 @@ Backups were grouped by cluster id, which a copy shares.
 
 ## Fix
 
-A backup expires only in favor of successors: backups with the same id and name whose lineage continues its own. A forced history succeeds no earlier one. A first attempt let it succeed the backups from before its own, and an independent tester (a model) showed that a rehearsal on a forced copy then displaced all backups of the running original. The name alone would not have separated unnamed copies. The manifest has the lineage as an optional field, which 0.4.0 ignores; for its manifests the id, the name and the order in time decide.
+A backup expires only in favor of successors: backups with the same id and name whose lineage continues its own. A forced history succeeds no earlier one. A first attempt let it succeed the backups from before its own, and an independent tester (a model) showed that a rehearsal on a forced copy then displaced all backups of the running original. The name alone would not have separated unnamed copies. The manifest has the lineage as an optional field, which 0.4.0 ignores; between two of its manifests the id, the name and the order in time decide. For a mixed pair see [the next bug](prune-ignores-force-after-upgrade.md).
 
 Cost: the last `N` backups of a history that another one has left, or of a cluster before it got a name, stay until `delete` removes them.
 

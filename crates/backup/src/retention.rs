@@ -29,14 +29,19 @@ impl ListedBackup {
         let (own_summary, summary) = (&self.summary, &other.summary);
         own_summary.cluster_id == summary.cluster_id
             && own_summary.cluster_name == summary.cluster_name
-            && match other.lineage.as_ref().zip(self.lineage.as_ref()) {
+            && match (&other.lineage, &self.lineage) {
                 // A force also starts a rehearsal on a copy, beside which the original still runs.
-                Some((lineage, own)) => {
+                (Some(lineage), Some(own)) => {
                     lineage.compare_history(Position(summary.position), own)
                         == HistoryRelation::Prefix
                         && lineage.find_last_force() == own.find_last_force()
                 }
-                None => own_summary.time >= summary.time,
+                // A manifest of 0.4.0 has no lineage, so it may precede or follow any force.
+                (Some(_), None) => false,
+                (None, own) => {
+                    own_summary.time >= summary.time
+                        && own.as_ref().and_then(Lineage::find_last_force).is_none()
+                }
             }
     }
 }
@@ -271,6 +276,15 @@ mod tests {
         assert_eq!(list_expired_names(&unchanged, 1).await, ["a8", "a1"]);
         let continued = create_backups([first, ("a8", 9, true), ("a9", 9, true), second]);
         assert_eq!(list_expired_names(&continued, 1).await, ["a8", "a3"]);
+        for (is_forced, expected) in [(false, &["a8", "a4", "a3"][..]), (true, &["a8", "a3"])] {
+            let mut upgraded =
+                create_backups([first, second, ("a8", 9, is_forced), ("a9", 9, is_forced)]);
+            (upgraded[..2].iter_mut()).for_each(|backup| backup.lineage = None);
+            assert_eq!(list_expired_names(&upgraded, 1).await, expected);
+        }
+        let mut rolled_back = abandoned;
+        (rolled_back[2..].iter_mut()).for_each(|backup| backup.lineage = None);
+        assert_eq!(list_expired_names(&rolled_back, 1).await, ["a8", "a3"]);
         let mut without_lineages = continued;
         (without_lineages.iter_mut()).for_each(|backup| backup.lineage = None);
         assert_eq!(list_expired_names(&without_lineages, 1).await, ["a8", "a3"]);
