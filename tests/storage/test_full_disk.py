@@ -16,6 +16,7 @@ from vector_load import DIMENSION, create_index, delete_keys, write_vectors
 
 from harness import Cluster, Node, require_program, skip_test, wait_for_convergence, wait_until
 from harness.catalog import Catalog, count_syncs
+from harness.search import execute_commands
 
 WRITE_BUFFER_BYTES = 64 << 20
 BATCH_BYTES = 8 << 20
@@ -417,6 +418,23 @@ def test_free_the_disk_by_a_flush_in_its_last_space(small_disk: Path, cluster: C
     primary.execute("FLUSHALL")
     primary.execute("SAVE")
     assert primary.restart().wait_until_serving().execute("DBSIZE") == 0
+
+
+def test_lead_in_the_last_space_of_a_disk_despite_background_work(
+    small_disk: Path, cluster: Cluster
+) -> None:
+    primary = cluster.start_primary(data_dir=small_disk / "data")
+    keys = [str(number) for number in range(15_000)]
+    execute_commands(primary, (("HSET", key, "text", os.urandom(1000).hex()) for key in keys))
+    primary.execute("SAVE")
+    # This leaves a sparse payload table, whose compaction takes several steps of 8 MiB.
+    primary.execute("DEL", *(key for key in keys if int(key) % 3))
+    primary.kill()
+    fill_disk(small_disk, 4 << 20)
+    primary.start()
+    assert cluster.wait_for_primary().execute("DBSIZE") == len(keys) // 3
+    primary.execute("FLUSHALL")
+    assert primary.execute("DBSIZE") == 0
 
 
 @pytest.mark.parametrize("is_voter", [False, True])

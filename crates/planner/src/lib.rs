@@ -118,6 +118,8 @@ pub struct Planner {
     pub hints: NeighborHints,
     /// Whether other threads run the graphs' background jobs while there are writes.
     pub defers_graph_jobs: bool,
+    /// While set, a batch holds only its maintenance, and must have no transactions.
+    pub omits_background_work: bool,
     next_table_index: usize,
     write_history: WriteHistory,
     listed_queries: ListedQueries,
@@ -190,6 +192,7 @@ struct BatchPlan<'a> {
     /// Set once a transaction has changed something.
     has_client_write: bool,
     begins_graph_epoch: bool,
+    omits_background_work: bool,
     /// One for each of the overlay's first entries, and their sum.
     entry_charges: Vec<Charge>,
     charge: Charge,
@@ -312,6 +315,7 @@ impl Planner {
             has_change: false,
             has_client_write: false,
             begins_graph_epoch: false,
+            omits_background_work: self.omits_background_work,
             entry_charges: Vec::new(),
             charge: Charge::default(),
             moved_vectors: Default::default(),
@@ -542,9 +546,10 @@ fn refuse_transaction(
 }
 
 impl BatchPlan<'_> {
-    /// Returns whether this batch's link edits will be valid on the nodes that apply them.
+    /// Returns whether this batch may have link edits, and they will be valid on the nodes that apply them.
     fn may_change_graphs(&self) -> bool {
-        self.overlay.state.holds_shared_graph() || self.begins_graph_epoch
+        !self.omits_background_work
+            && (self.overlay.state.holds_shared_graph() || self.begins_graph_epoch)
     }
 
     /// Takes the next position if something changed since the last one.

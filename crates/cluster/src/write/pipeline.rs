@@ -31,7 +31,7 @@ const BACKGROUND_DELAY: Duration = Duration::from_millis(2);
 /// How often an idle pipeline updates the limit that the node's status names.
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// What `FLUSHALL` may take in all of the disk space that is kept for a restart. A checkpoint then fits.
-/// Other deletes can leave background work, which the first record after a restart would include.
+/// Other deletes can need background work to free any space.
 const DELETE_ALLOWANCE_BYTES: u64 = 1 << 20;
 
 type ProposalSender = UnboundedSender<(Commit, ProposedBatch)>;
@@ -154,7 +154,10 @@ impl<'a> Pipeline<'a> {
                 .collect(),
             ..Batch::default()
         };
+        // No limit can refuse this record, and a step of background work could fill the disk.
+        pipeline.planner.omits_background_work = pipeline.measure_delete_allowance().is_some();
         pipeline.propose_batch(batch);
+        pipeline.planner.omits_background_work = false;
         pipeline.window.collect_batches(Duration::MAX);
         (!pipeline.window.has_failed).then_some(pipeline)
     }
