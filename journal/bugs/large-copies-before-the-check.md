@@ -17,11 +17,11 @@ Walking the allocator's pages from another thread corrupted its heap, so that bu
 The first three each killed a node of 1 GiB in a direct test, with four routers or 24 clients.
 
 The first fix of the searches missed the copy of a document beside its payload, which repeated runs of the test showed. An independent tester (a model) paused routers inside large frames, whose
-reservations then stayed. Such a frame now has an idle timeout of 10 s, which only that tester's script covers.
+reservations then stayed. Such a frame now has an idle timeout of 10 s.
 
 Afterwards the 30-minute run of seed 5 peaked at 945 MiB of anonymous memory, in 443 actions on a saturated machine. With `--max-memory 660mb`, 13 minutes peaked at 985; that peak was not attributed.
 
 **Cost.** A routed request of 4 MiB or more needs twice its size plus 32 MiB free; a write that is stored needed more already. A closed link makes the router repeat its other reads. No format changes.
 
 **Tests.** `test_survive_large_requests_of_several_routers` and `test_survive_concurrent_searches_that_copy_a_large_value` in `tests/storage/test_client_peaks.py`, and `crates/memory/tests/reallocation_peak.rs`.
-The last row has no test of its own.
+`crates/store/tests/reservations.rs` covers the last row, and `crates/forwarding/src/link_tests.rs` the idle timeout.

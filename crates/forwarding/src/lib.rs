@@ -8,6 +8,8 @@
 //! Requests and replies are opaque bytes here: this crate knows neither RESP nor the store.
 
 mod link;
+#[cfg(test)]
+mod link_tests;
 mod nodes;
 mod positions;
 mod reads;

@@ -17,9 +17,9 @@ pub(crate) const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A starved peer still copies and checks a message at this rate, and is silent meanwhile.
 const MIN_BYTES_PER_SECOND: f32 = 4e6;
 /// A shorter frame of requests is received whatever the free memory.
-const MIN_RESERVED_FRAME_BYTES: usize = 4 << 20;
+pub(crate) const MIN_RESERVED_FRAME_BYTES: usize = 4 << 20;
 /// Large writes of other clients can be refused while a silent peer keeps its reservation.
-const RESERVED_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const RESERVED_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reserves the memory of a frame of requests, and of their decoded copy. No connection of this process
 /// is charged for them.

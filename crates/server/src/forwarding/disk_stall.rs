@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tokio::sync::{Notify, futures::Notified};
 use vecgraft_disk::ReadStallDetector;
+use vecgraft_model::NodeStatus;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// Far above the time between two reads of a saturated disk. The node then reports this much more as its queue, so that it gets
@@ -41,9 +42,15 @@ impl StallSignals {
     }
 }
 
-fn has_peer_without_disk_reads(server: &Server) -> bool {
-    (server.node.list_nodes().iter())
-        .any(|node| node.is_ready && node.has_all_vectors() && !node.stores_vectors_on_disk)
+/// Returns whether a disk that still advances gives up its reads, of which the oldest has `oldest_age`.
+/// Another disk can be as slow, and the restarts would then take 40% of the capacity of both.
+fn should_leave_slow_disk(
+    oldest_age: Duration,
+    list_nodes: impl FnOnce() -> Vec<NodeStatus>,
+) -> bool {
+    oldest_age >= MIN_STALL
+        && (list_nodes().iter())
+            .any(|node| node.is_ready && node.has_all_vectors() && !node.stores_vectors_on_disk)
 }
 
 /// Keeps `Forwarding::is_disk_stalled` current. It never returns.
@@ -56,10 +63,8 @@ pub async fn watch_disk_stalls(server: Arc<Server>) {
         let is_stalled = stall >= MIN_STALL;
         // A log line could block this thread on the same disk.
         forwarding.is_disk_stalled.store(is_stalled, Relaxed);
-        // Another disk can be as slow, and the restarts would then take 40% of the capacity of both.
-        let is_slow = detector.get_oldest_age(now) >= MIN_STALL;
         if (is_stalled && server.has_ready_peer())
-            || (is_slow && has_peer_without_disk_reads(&server))
+            || should_leave_slow_disk(detector.get_oldest_age(now), || server.node.list_nodes())
         {
             (forwarding.event_loops.iter())
                 .for_each(|state| state.stall_signals.report_stall(stall));
@@ -82,6 +87,27 @@ mod tests {
             let waits = [Duration::ZERO, MIN_STALL].map(|wait| signals.wait_for_stall(wait));
             signals.report_stall(stall);
             assert_eq!(waits.map(|wait| wait.now_or_never().is_some()), expected);
+        }
+    }
+
+    #[test]
+    fn leave_a_slow_disk_only_for_a_ready_node_with_all_vectors_in_memory() {
+        let create_node = |is_ready, local_vector_percent, stores_vectors_on_disk| NodeStatus {
+            is_ready,
+            local_vector_percent,
+            stores_vectors_on_disk,
+            ..NodeStatus::default()
+        };
+        for (oldest_age, peer, expected) in [
+            (MIN_STALL, create_node(true, 100, false), true),
+            (MIN_STALL / 2, create_node(true, 100, false), false),
+            (MIN_STALL, create_node(false, 100, false), false),
+            (MIN_STALL, create_node(true, 99, false), false),
+            (MIN_STALL, create_node(true, 100, true), false),
+        ] {
+            let list_nodes = || vec![create_node(true, 100, true), peer.clone()];
+            let actual = should_leave_slow_disk(oldest_age, list_nodes);
+            assert_eq!(actual, expected, "{oldest_age:?} beside {peer:?}");
         }
     }
 }
