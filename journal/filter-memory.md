@@ -43,6 +43,7 @@ Its first run found a list of update tasks that took three times the growth itse
 the repetitions with no allocation. The rest is the fixed size of five columns and two sets of sort bounds, in each of 16 groups; only another representation of small indexes would remove it. A full node of 0.3.0 with
 1,000 indexes of 100 fields does not start in its 1 GiB. `memory_charges.rs` has both as expected failures.
 Such data can exceed the limit after an upgrade. By the layout, short texts in a large store take up to about 1.3 times their old size, because the shared terms then no longer offset the scores, hashes and bounds.
+A third expected failure has 100,000 documents of 20 one-word texts, which take about 420 bytes each, and 344 in 0.3.0.
 
 **Speed.** Two servers got the same requests in turn on a saturated machine, and only the old build had link-time optimization. So these user CPU seconds, from one run, bound the cost from above.
 

@@ -11,5 +11,9 @@
 **Result.** No error in two runs of the tester's four loads, and the small reads wait for at most 0.5 s.
 
 **What remains.** A second tester (a model) filled a node's cgroup, and 5 of 2,200 routed reads of 1.5 MB got `OOM` at once beside pages of 52 MB. A link does not wait for memory, as a direct connection does for 4 s.
+`test_wait_for_the_memory_of_a_routed_reply` in `tests/storage/test_client_peaks.py` shows that as an expected failure, in 6 of 8 runs.
+
+Without the memory for a copy, the original fault also returns. In 384 MiB with a `--max-memory` above that, six routed clients read pages of 10 MB, and five of them got `OOM` after their wait. Six direct clients got none.
+With the default limits, that cgroup had no error. A fix would have the read wait for both charges at once, and was not tried.
 
 **Test.** `test_route_a_reply_that_fits_the_budget_of_its_node_only_once` in `tests/routing/test_large_replies.py`.

@@ -21,6 +21,6 @@
 | Return first attempts | 1.4 s | 244 answers; errors after a stall of 2 s |
 | **Return first attempts if a ready node has its vectors in memory** | As the preceding row | As the first row |
 
-**What remains.** If all nodes are in disk mode, or a read moves to a second slow disk (a third tester saw 20 s), the reads in a slow disk's queue wait for it. A node does not know the latency of another's disk. That needs a throttled device, and has no test in the suite.
+**What remains.** If all nodes are in disk mode, or a read moves to a second slow disk (a third tester saw 20 s), the reads in a slow disk's queue wait for it. A node does not know the latency of another's disk. `tests/known_issues/test_slow_disks.py` shows the second case as an expected failure, with disks that stand still for less than 10 s.
 
-**Tests.** `report_no_stall_while_a_long_queue_advances` in `crates/disk/src/read_stall.rs`, and `return_a_rerouted_batch_only_after_a_long_stall` in `crates/server/src/forwarding/disk_stall.rs`.
+**Tests.** `report_no_stall_while_a_long_queue_advances` in `crates/disk/src/read_stall.rs`, and `return_a_rerouted_batch_only_after_a_long_stall` and `leave_a_slow_disk_only_for_a_ready_node_with_all_vectors_in_memory` in `crates/server/src/forwarding/disk_stall.rs`.

@@ -5,6 +5,7 @@ import random
 import subprocess
 import tempfile
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -130,6 +131,41 @@ def test_survive_large_requests_of_several_routers(
     for router in routers:
         assert wait_until(lambda router=router: router.execute("EXISTS", 10), "a routed read")
     node.kill()
+
+
+@pytest.fixture
+def small_cgroup() -> Iterator[Path]:
+    with create_cgroups(1, 384 * MIB) as paths:
+        yield paths[0]
+
+
+@pytest.mark.xfail(reason="a link does not wait for the memory of a reply", strict=False)
+def test_wait_for_the_memory_of_a_routed_reply(small_cgroup: Path, cluster: Cluster) -> None:
+    """A direct connection refuses a reply only after it has waited for 4 s."""
+    node = cluster.create_node(max_memory="1gb", max_client_memory="1gb")
+    cluster.wait_for_primary([join_cgroup(node, small_cgroup).start()])
+    node.execute("FT.CREATE", "i", "PREFIX", 1, "d:", "SCHEMA", "n", "NUMERIC")
+    for number in range(100):
+        node.execute("HSET", f"d:{number}", "n", 1, "f", bytes(MIB // 2))
+    with contextlib.suppress(redis.OutOfMemoryError):
+        for number in range(200):
+            node.execute("HSET", number, "f", bytes(2 * MIB))
+    router = start_router(cluster, node)
+    end_time, early_refusals = time.monotonic() + 10, []
+
+    def read_pages(result_count: int) -> None:
+        with RawClient(router.port) as client:
+            while not early_refusals and (start_time := time.monotonic()) < end_time:
+                reply = client.execute("FT.SEARCH", "i", "*", "LIMIT", 0, result_count)
+                is_refused = isinstance(reply, ErrorReply) and "OOM a reply of" in reply.message
+                if is_refused and time.monotonic() - start_time < 3:
+                    early_refusals.append(reply.message)
+
+    result_counts = [60, 24, 24] + [3] * 6
+    with ThreadPoolExecutor(len(result_counts)) as executor:
+        list(executor.map(read_pages, result_counts))
+    node.kill()
+    assert not early_refusals
 
 
 def test_evict_a_transaction_that_fits_the_budget_but_not_the_process(

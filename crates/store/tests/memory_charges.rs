@@ -336,6 +336,18 @@ fn index_repeated_frequent_words_in_the_memory_of_release_0_3() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn index_one_word_texts_in_the_memory_of_release_0_3() {
+    const VERSION_3_DOCUMENT_BYTES: u64 = 344;
+    let workload = create_text_workload(20, 1, 2);
+    let document_bytes = (measure_used_mib(&workload, 1) << 20) / workload.document_count as u64;
+    assert!(
+        document_bytes <= VERSION_3_DOCUMENT_BYTES * 9 / 8,
+        "known issue: {document_bytes} bytes for each document"
+    );
+}
+
+#[test]
 fn index_repeated_rare_words_in_about_the_memory_of_single_ones() {
     let [single_bytes, repeated_bytes] = [1, 8].map(|repetition_count| {
         let _lock = MEASUREMENT_LOCK.lock();
