@@ -29,7 +29,7 @@ from failing_read import preload_failing_reads
 from faulty_s3 import FaultyS3, S3Request
 from stored_keys import StoredKeys, find_file, overwrite_bytes, pad_log
 
-from harness import Cluster, wait_until
+from harness import Cluster, skip_test, wait_until
 from harness.interchange import finish_command, start_command
 from harness.search import execute_commands
 
@@ -196,7 +196,7 @@ def test_compare_the_blocks_of_a_resumed_restore_with_the_disk(
     with last_path.open("rb") as file:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         if count_disk_reads(resource.RUSAGE_SELF, file.read) == 0:
-            pytest.skip("the temporary directory has no disk")
+            skip_test("the temporary directory has no disk")
     read_bytes = count_disk_reads(
         resource.RUSAGE_CHILDREN, lambda: repository.run_command(*restore)
     )
