@@ -25,10 +25,7 @@ takes 930 bytes for each field. New rows and `FT.ALTER` are now charged that too
 The same tester then had 0.4.0 killed in 2.5 GiB with 260 indexes of sparse numbers, where it leaves much of its memory uncounted. So the estimate now adds the bitmap of each field of a stripe, and a quarter of each
 numeric column, to the figures above. It admits 8% fewer of those documents than 0.4.0 does, and remains a model: other data may need more.
 
-An independent tester (a model) of the operator's tools showed what that cost: with 90 indexes of sparse numbers, a node at 80% of its limit refused all writes after the upgrade, and one at 97% got the exemption below,
-so that 0.4.0 was killed after a rollback. The uncounted part is now apart. It does not decide the exemption, and counts only where the sum exceeds the process's memory less a quarter: at least 320 MiB,
-and at most 1 GiB or an eighth. By this estimate 0.4.0 started at 0.70 of 1 GiB and at about 0.76 of 2.5 GiB, and was killed at about 0.85 of 2 GiB. Larger machines were not measured.
-The node in 1 GiB now takes 516,000 documents where 0.4.0 takes 529,000, and the one in 2.5 GiB 2.43M where it takes 2.49M. Both roll back.
+That [refused data that 0.4.0 had admitted](rollback-estimate-too-high.md), so the uncounted part is now compared with the memory of the process.
 
 Data of 0.3.0 can be beyond that limit from the start, and no rollback to 0.4.0 is possible for them. So a primary that begins with an estimate above 5/4 of the limit logs that, and counts only its own sizes.
 
@@ -37,4 +34,4 @@ Finalizing an upgrade from 0.3.0 by itself would break the rule that only `UPGRA
 
 **Cost.** Until it is finalized, a cluster holds only what 0.4.0 would, also if it comes from 0.3.0 and is below that exemption.
 
-**Test.** `crates/store/src/tests/rollback_limit.rs`, with sizes that 0.4.0 reported, which the estimate must meet within 5%; and the unit test in `planner/src/rollback_limit.rs`.
+**Test.** `crates/store/src/tests/rollback_limit.rs`, with sizes that 0.4.0 reported, which the estimate must meet within 5%.

@@ -17,12 +17,8 @@ The first attempt took a read replica that does not serve for evidence. But a fe
 
 A tie remains between two groups whose disks were all copied at one stop. They are symmetric, so no rule can select the right one, and two routers that each took their first would split their clients' writes. A new router that finds a serving voter in each now uses neither, as with two clusters, until one of them is fenced or follows the other. At first it ranked them again at each report, and an independent tester (a model) made it select a copy by stopping its primary. A running router keeps its own, which alone has the writes that it has acknowledged.
 
-**Copies without serving voters.** An independent tester (a model) showed that a router selected a copy if it started while the voters of either were down or loading, because only serving voters counted for a tie. Counting every node would also match a healthy cluster beside an old disk. The two cases differ in their voters: an old disk returns at the address of a voter, or learns the current ones when it is fenced, and a copy has other addresses. So a report now lists the voters that its node knows, and two diverged nodes of equal rank are tied in any state if those lists are disjoint. A force also ends a tie, as it would move a running router.
+That missed [copies without serving voters](router-selects-copy-without-voters.md).
 
-That alone failed 1 of 4 starts of the tester's script, because a node reports no history while it loads its checkpoint. A report now says so too, and a new router waits for such a voter if its voters are disjoint from those of a node with data.
-
-A copy with no running node cannot be seen. Nodes of 0.4.0 send neither field, and count as before.
-
-**Cost.** A connection that has seen the history that the router leaves gets one `ERR`. A report has two more optional fields. A router that starts while a former voter at one of its addresses loads, and knows none of the current voters, serves only after that load.
+**Cost.** A connection that has seen the history that the router leaves gets one `ERR`.
 
 **Tests.** `tests/routing/test_diverged_copies.py`, `tests/failover/test_router_beside_former_voter.py`, `crates/forwarding/src/nodes/view_tests.rs`, and `crates/forwarding/src/writes/cluster_simulation`.

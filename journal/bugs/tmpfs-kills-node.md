@@ -24,10 +24,7 @@ That test failed once in 20 runs. A background thread first measured the files, 
 That stop first relied on the estimate for a whole batch, which does not subtract what overwrites free. An independent tester (a model) showed voters that never served with half of their memory free.
 The estimate now only shortens the batch, and the node stops on the measured memory (`test_redo_overwrites_on_a_tmpfs_whose_sum_exceeds_the_free_memory`).
 
-**One large record** still got it killed: 10 MiB of distinct tags beside 820 MiB of files. The redo now stops before a single record whose estimate, less two thirds of the estimate for the values that it overwrites or deletes,
-exceeds the free memory. On a tmpfs it reads no entries ahead (`test_stop_before_one_record_that_does_not_fit_beside_a_tmpfs`). The estimate is high, so a record that would just have fitted stops it too.
-The first version left out deleted values, with which an independent tester (a model) stopped a node whose data fitted.
-Abandoning the record on the measured memory would be exact, but leaves incomplete indexes behind an advanced cursor. The read of the record itself is not checked.
+[One large record](large-record-kills-tmpfs-redo.md) still got it killed.
 
 **The restart test.** Its first form restarted a replica with 528 MiB of documents and as much log in 1 GiB, and expected it to serve, which no node can.
 `test_restart_a_replica_that_has_followed_the_stream_on_a_tmpfs` restores that sequence: with half of the documents the replica must serve, and with all it must survive and serve after a delete.
