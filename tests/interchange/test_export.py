@@ -106,6 +106,17 @@ def test_import_an_export_of_0_4_0_with_a_value_that_its_index_refuses(primary, 
     assert primary.execute("HGET", "b", "price") == b"cheap"
 
 
+def test_import_a_parquet_export_beside_two_dimensions_of_one_field(primary, tmp_path):
+    primary.execute("HSET", "key", "v", bytes(8))
+    for dimension in (2, 3):
+        schema = f"v VECTOR FLAT 6 TYPE FLOAT32 DIM {dimension} DISTANCE_METRIC L2"
+        primary.execute("FT.CREATE", f"i{dimension}", "SCHEMA", *schema.split())
+    run_command(f"export a.parquet --address {primary.address}", tmp_path)
+    primary.execute("DEL", "key")
+    run_command(f"import a.parquet --address {primary.address}", tmp_path)
+    assert primary.execute("HGET", "key", "v") == bytes(8)
+
+
 def test_write_files_that_other_readers_parse(cluster, primary, tmp_path):
     primary.execute(*CREATE_INDEX.split())
     write_documents(primary.connect(), create_products(100))

@@ -227,6 +227,7 @@ def test_name_the_cause_and_the_row_of_bad_input(primary, tmp_path):
         ("a.parquet", None, "row 1: field \"v\": element 1 is 'null'"),
         ("a.parquet --key-column sku", None, 'there is no column "sku" among ["id", "title"'),
         ("a.parquet --columns titel", None, '--columns or --rename names "titel"'),
+        ("a.parquet --rename size=s", None, '--rename names the object "size"'),
         ("a.parquet --rename title=id", None, 'row 0: two columns go to the field "id"'),
         ("b.parquet", parquet_bytes[:-20], "not a complete Parquet file"),
         ("a.jsonl", b"\n", "a.jsonl is empty"),

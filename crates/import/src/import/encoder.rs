@@ -2,7 +2,7 @@
 
 use super::field::{FieldRules, InvalidElement};
 use super::options::Mapping;
-use crate::row::{Row, format_names, quote_name};
+use crate::row::{Row, Value, format_names, quote_name};
 use crate::schema::{FieldType, Index, is_refused_value, list_definitions};
 use crate::source::{FileFormat, Input};
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -206,6 +206,10 @@ impl Encoder<'_> {
             let Some(name) = self.mapping.get_field_name(column, row.key.is_some()) else {
                 continue;
             };
+            // A null stores nothing, even if the indexes disagree about its field.
+            if *value == Value::Missing {
+                continue;
+            }
             if row.other_field_range.contains(&index)
                 && let Some(bytes) = value.get_scalar()
                 && is_refused_value(self.indexes, key, name, bytes)

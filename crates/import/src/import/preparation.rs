@@ -206,6 +206,14 @@ fn check_column_names(mapping: &Mapping, sample: &Sample) -> Result<()> {
             "--columns or --rename names {name:?}, which is not among the imported columns {}",
             format_names(columns)
         )
+    } else if let Some((name, field)) =
+        (mapping.renamings.iter()).find(|(name, _)| !columns.contains(name.as_bytes()))
+    {
+        let members = columns.iter().filter(|own| is_within(own, name.as_bytes()));
+        format!(
+            "--rename names the object {name:?}: rename each of its members {}, as in {name}.MEMBER={field}.MEMBER",
+            format_names(members)
+        )
     } else if let Some(name) = mapping
         .field
         .as_ref()
