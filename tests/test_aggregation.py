@@ -14,6 +14,7 @@ import pytest
 from redis import ResponseError
 from redis.commands.search import reducers
 from redis.commands.search.aggregation import AggregateRequest, Asc, Desc
+from redis.commands.search.query import Query
 
 from harness import Cluster, encode_vector, wait_for_convergence
 from harness.router import start_router
@@ -407,6 +408,35 @@ def test_group_more_distinct_values_than_a_cache_holds(primary):
         steps = f"GROUPBY {properties} REDUCE COUNT 0 AS n GROUPBY 1 @n REDUCE COUNT 0 AS groups"
         [row] = aggregate([primary], "*", steps)
         assert (row["n"], row["groups"]) == expected
+
+
+def test_accept_the_float_times_of_redis_py(nodes):
+    index = nodes[0].connect().ft("i")
+    assert index.search(Query("*").timeout(60_000.5)).total == DOCUMENT_COUNT
+    cursor = index.aggregate(AggregateRequest("*").cursor(count=1, max_idle=60.0)).cursor
+    cursor.max_idle = 60_000.0
+    assert len(index.aggregate(cursor).rows) == 1
+
+
+@pytest.mark.parametrize("uses_router", [False, True])
+def test_skip_no_page_of_a_cursor_whose_read_is_resent(cluster, primary, uses_router):
+    primary.execute("FT.CREATE", "i", "SCHEMA", "n", "NUMERIC")
+    execute_commands(primary, (("HSET", number, "n", number) for number in range(600)))
+    node = start_router(cluster, primary) if uses_router else primary
+    clients = [node.connect(protocol=2) for _ in range(2)]
+    steps = ("SORTBY", 1, "@n", "MAX", 600, "WITHCURSOR", "COUNT", 1)
+    _, cursor_id = clients[0].execute_command("FT.AGGREGATE", "i", "*", *steps)
+    for number in range(1, 300):
+        read = ("FT.CURSOR", "READ", "i", cursor_id)
+        (_, row), cursor_id = clients[number % 2].execute_command(*read)
+        assert int(row[1]) == number
+        with pytest.raises(ResponseError, match="was sent to another connection"):
+            clients[1 - number % 2].execute_command(*read)
+    # One connection has lost no reply, so it may repeat an id.
+    for number in range(300, 600):
+        (_, row), cursor_id = clients[1].execute_command(*read)
+        assert int(row[1]) == number
+    assert cursor_id == 0
 
 
 @pytest.mark.parametrize("uses_router", [False, True])

@@ -2,6 +2,9 @@
 //!
 //! A result is computed whole, on any node, and is held by the process to which its client is connected.
 //! So all pages are from one position, no cursor holds a pin, and a router's cursors survive every node.
+//!
+//! Each page has another id. A client that has lost a reply resends its read on a new connection, and then
+//! gets an error in place of the page after the lost one.
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
@@ -15,6 +18,8 @@ use vecgraft_store::{RetainedCharge, remove_idle_value_caches};
 const MAX_CURSOR_COUNT: usize = 4096;
 /// An id is exact as a JavaScript number.
 const ID_BITS: u32 = f64::MANTISSA_DIGITS;
+/// The low bits of an id number the pages. The others are the cursor's key.
+const PAGE_BITS: u32 = 8;
 /// A page is encoded on an event loop, so it ends early after this many bytes of names and values.
 const MAX_PAGE_BYTES: usize = 1 << 20;
 const MAX_PAGE_ROW_COUNT: usize = 1 << 16;
@@ -28,6 +33,10 @@ struct Cursor {
     remaining_rows: AggregateResponse,
     options: CursorOptions,
     read_time: Instant,
+    /// The id in the latest reply.
+    id: u64,
+    /// The client of the latest `FT.CURSOR READ`. It gets its replies in order, so it may repeat an id.
+    reader_id: Option<u64>,
     _charge: RetainedCharge,
 }
 
@@ -37,17 +46,19 @@ impl Cursor {
     }
 
     /// Returns the reply with the next page, and keeps the cursor unless that page is the last.
-    fn read_page(mut self, cursor_id: u64) -> Reply {
+    fn read_page(mut self) -> Reply {
         let page = (self.remaining_rows).take_page(
             self.options.page_row_count.min(MAX_PAGE_ROW_COUNT),
             MAX_PAGE_BYTES,
         );
         let is_open = self.remaining_rows.get_row_count() > 0;
+        let key = self.id >> PAGE_BITS;
+        self.id = (key << PAGE_BITS) + (self.id + 1) % (1 << PAGE_BITS);
+        let next_id = Reply::Integer(if is_open { self.id as i64 } else { 0 });
         if is_open {
             self.read_time = Instant::now();
-            CURSORS.lock().insert(cursor_id, self);
+            CURSORS.lock().insert(key, self);
         }
-        let next_id = Reply::Integer(if is_open { cursor_id as i64 } else { 0 });
         Reply::Array(vec![Reply::Aggregate(Box::new(page)), next_id])
     }
 }
@@ -72,21 +83,31 @@ pub fn open_cursor(
         }
         charge.add_bytes(rows.get_memory_bytes())?;
     }
+    // Random, so that a process does not mistake the id of another one for its own.
+    let random_id = RandomState::new().hash_one(0) >> (u64::BITS - ID_BITS);
     let cursor = Cursor {
         user_name,
         remaining_rows: rows,
         options,
         read_time: Instant::now(),
+        id: random_id.max(1 << PAGE_BITS),
+        reader_id: None,
         _charge: charge,
     };
-    // Random, so that a process does not mistake the id of another one for its own.
-    let cursor_id = RandomState::new().hash_one(0) >> (u64::BITS - ID_BITS);
-    Ok(cursor.read_page(cursor_id.max(1)))
+    Ok(cursor.read_page())
 }
 
-fn take_cursor(cursor_id: u64, user_name: &str) -> Result<Cursor, CommandError> {
-    let cursor = match CURSORS.lock().entry(cursor_id) {
-        Entry::Occupied(entry) if *entry.get().user_name == *user_name => Some(entry.remove()),
+/// The cursor stays open if `check_cursor` fails.
+fn take_cursor(
+    cursor_id: u64,
+    user_name: &str,
+    check_cursor: impl Fn(&Cursor) -> Result<(), CommandError>,
+) -> Result<Cursor, CommandError> {
+    let cursor = match CURSORS.lock().entry(cursor_id >> PAGE_BITS) {
+        Entry::Occupied(entry) if *entry.get().user_name == *user_name => {
+            check_cursor(entry.get())?;
+            Some(entry.remove())
+        }
         _ => None,
     };
     cursor.filter(|cursor| !cursor.is_idle()).ok_or_else(|| {
@@ -100,15 +121,25 @@ fn take_cursor(cursor_id: u64, user_name: &str) -> Result<Cursor, CommandError> 
 pub fn read_cursor(
     cursor_id: u64,
     user_name: &str,
+    client_id: u64,
     page_row_count: Option<usize>,
 ) -> Result<Reply, CommandError> {
-    let mut cursor = take_cursor(cursor_id, user_name)?;
+    let check_id = |cursor: &Cursor| match cursor.id == cursor_id
+        || cursor.reader_id == Some(client_id)
+    {
+        true => Ok(()),
+        false => Err(CommandError::Invalid(format!(
+            "the page of cursor id {cursor_id} was sent to another connection: use the id of the latest reply, or repeat FT.AGGREGATE if that was lost"
+        ))),
+    };
+    let mut cursor = take_cursor(cursor_id, user_name, check_id)?;
+    cursor.reader_id = Some(client_id);
     cursor.options.page_row_count = page_row_count.unwrap_or(cursor.options.page_row_count);
-    Ok(cursor.read_page(cursor_id))
+    Ok(cursor.read_page())
 }
 
 pub fn delete_cursor(cursor_id: u64, user_name: &str) -> Result<Reply, CommandError> {
-    take_cursor(cursor_id, user_name).map(|_| Reply::OK)
+    take_cursor(cursor_id, user_name, |_| Ok(())).map(|_| Reply::OK)
 }
 
 /// Frees idle cursors, and the values that aggregations have cached and no longer read.

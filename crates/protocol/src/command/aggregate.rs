@@ -210,6 +210,13 @@ fn take_count(arguments: &mut Arguments, keyword: &str) -> Result<Option<usize>,
     Ok(count.transpose()?.filter(|&count| count > 0))
 }
 
+/// Takes `MAXIDLE` and its time, if it is next. A time of 0 selects the default.
+fn take_idle_timeout(arguments: &mut Arguments) -> Result<Option<Duration>, CommandError> {
+    let timeout =
+        (arguments.skip_keyword("MAXIDLE")).then(|| arguments.take_milliseconds("MAXIDLE"));
+    Ok(timeout.transpose()?.filter(|timeout| !timeout.is_zero()))
+}
+
 fn parse_grouping(arguments: &mut Arguments) -> Result<PipelineStep, CommandError> {
     let mut names = arguments.take_counted("GROUPBY count", MAX_GROUP_PROPERTY_COUNT)?;
     let properties = Vec::from_iter(names.take_rest().iter().map(strip_sigil));
@@ -313,9 +320,8 @@ pub(super) fn parse_cursor_options(
                     take_count(arguments, "COUNT")?.unwrap_or(options.page_row_count);
             }
             "MAXIDLE" => {
-                let idle_ms = take_count(arguments, "MAXIDLE")?.unwrap_or(usize::MAX);
-                options.idle_timeout =
-                    Duration::from_millis(idle_ms as u64).min(options.idle_timeout);
+                let timeout = take_idle_timeout(arguments)?.unwrap_or(Duration::MAX);
+                options.idle_timeout = timeout.min(options.idle_timeout);
             }
             _ => break,
         }
@@ -332,9 +338,9 @@ fn take_cursor_id(arguments: &mut Arguments) -> Result<u64, CommandError> {
 pub(super) fn parse_cursor_read(arguments: &mut Arguments) -> Result<SessionCommand, CommandError> {
     let cursor_id = take_cursor_id(arguments)?;
     // redis-py repeats `MAXIDLE`, which Redis ignores here.
-    take_count(arguments, "MAXIDLE")?;
+    take_idle_timeout(arguments)?;
     let page_row_count = take_count(arguments, "COUNT")?;
-    take_count(arguments, "MAXIDLE")?;
+    take_idle_timeout(arguments)?;
     Ok(SessionCommand::ReadCursor {
         cursor_id,
         page_row_count,

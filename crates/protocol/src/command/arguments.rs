@@ -4,6 +4,7 @@ use bytes::Bytes;
 use std::fmt::Display;
 use std::ops::{Deref, RangeInclusive};
 use std::str::FromStr;
+use std::time::Duration;
 use vecgraft_model::{CommandError, MAX_NAME_BYTES, POSITION_FIELD, quote_bytes};
 
 const MAX_KEYWORD_BYTES: usize = 32;
@@ -125,6 +126,17 @@ impl<'a> Arguments<'a> {
                 };
                 let expected = format!("{kind} from {} to {}", range.start(), range.end());
                 create_value_error(parameter, text, expected)
+            })
+    }
+
+    /// Takes milliseconds, and rounds them up. redis-py sends a `float` as `500.0`.
+    pub fn take_milliseconds(&mut self, parameter: &str) -> Result<Duration, CommandError> {
+        let text = self.take_borrowed(parameter)?;
+        parse_number::<f64>(text)
+            .filter(|number| (0.0..=u64::MAX as f64).contains(number))
+            .map(|number| Duration::from_millis(number.ceil() as u64))
+            .ok_or_else(|| {
+                create_value_error(parameter, text, format!("a number from 0 to {}", u64::MAX))
             })
     }
 

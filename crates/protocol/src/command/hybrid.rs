@@ -4,7 +4,7 @@ use super::aggregate::PipelineParser;
 use super::arguments::{
     Arguments, check_unreserved, create_unsupported_error, create_value_error, parse_number,
 };
-use super::search::{MAX_RESULT_COUNT, SearchParser, parse_score_function, parse_timeout};
+use super::search::{MAX_RESULT_COUNT, SearchParser, parse_score_function};
 use crate::query::{QueryOptions, parse_query};
 use bytes::Bytes;
 use vecgraft_model::*;
@@ -57,7 +57,7 @@ pub(super) fn parse_hybrid_search(arguments: &mut Arguments) -> Result<ReadComma
             "COMBINE" => parse_fusion(arguments, &mut request)?,
             "YIELD_SCORE_AS" => request.fused_score_name = Some(parse_score_name(arguments)?),
             "PARAMS" => search_parser.parse_parameters(arguments)?,
-            "TIMEOUT" => timeout = Some(parse_timeout(arguments)?),
+            "TIMEOUT" => timeout = Some(arguments.take_milliseconds("TIMEOUT")?),
             // The rows stay in the order of their scores.
             "NOSORT" => {}
             name @ ("WITHCURSOR" | "EXPLAINSCORE" | "DIALECT" | "FORMAT") => {

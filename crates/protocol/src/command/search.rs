@@ -5,7 +5,6 @@ use super::create_index::parse_language;
 use super::search_filters::parse_filter_option;
 use crate::query::{Dialect, QueryOptions, parse_query};
 use bytes::Bytes;
-use std::time::Duration;
 use vecgraft_model::{
     CommandError, Filter, POSITION_FIELD, Projection, ReturnField, ScoreFunction, ScoreUse,
     Scoring, SearchRequest, SortOrder, quote_bytes,
@@ -119,7 +118,7 @@ impl SearchParser {
                         _ => Dialect::Version2,
                     }
                 }
-                "TIMEOUT" => request.timeout = Some(parse_timeout(arguments)?),
+                "TIMEOUT" => request.timeout = Some(arguments.take_milliseconds("TIMEOUT")?),
                 "VERBATIM" => options.words.skips_stemming = true,
                 "NOSTOPWORDS" => options.words.keeps_stop_words = true,
                 "LANGUAGE" => options.words.language = Some(parse_language(arguments)?),
@@ -183,10 +182,6 @@ impl SearchParser {
         }
         Ok(Projection::Fields(fields))
     }
-}
-
-pub(super) fn parse_timeout(arguments: &mut Arguments) -> Result<Duration, CommandError> {
-    (arguments.take_number("TIMEOUT", 0..=u64::MAX)).map(Duration::from_millis)
 }
 
 pub(super) fn parse_score_function(name: &[u8]) -> Result<ScoreFunction, CommandError> {

@@ -66,9 +66,8 @@ impl<B: Backend> Connection<B> {
             SessionCommand::ReadCursor {
                 cursor_id,
                 page_row_count,
-            } => {
-                read_cursor(cursor_id, &self.user.name, page_row_count).unwrap_or_else(Reply::Error)
-            }
+            } => read_cursor(cursor_id, &self.user.name, client.id, page_row_count)
+                .unwrap_or_else(Reply::Error),
             SessionCommand::DeleteCursor(cursor_id) => {
                 delete_cursor(cursor_id, &self.user.name).unwrap_or_else(Reply::Error)
             }
