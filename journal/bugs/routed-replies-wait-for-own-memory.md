@@ -16,4 +16,7 @@
 Without the memory for a copy, the original fault also returns. In 384 MiB with a `--max-memory` above that, six routed clients read pages of 10 MB, and five of them got `OOM` after their wait. Six direct clients got none.
 With the default limits, that cgroup had no error. A fix would have the read wait for both charges at once, and was not tried.
 
+Large routed *requests* have a like effect. An independent tester (a model) of the clients repeated reads with a request of 62 MiB on a full node of 1 GiB. 18 to 35% of other routed `HGET`s of 2 MiB got `OOM` within 1.5 s,
+and none if the large requests were direct. Their frames reserve the free memory. The error text is that of a read's own charge, which by the code waits only while other reads hold memory; that was not confirmed.
+
 **Test.** `test_route_a_reply_that_fits_the_budget_of_its_node_only_once` in `tests/routing/test_large_replies.py`.
