@@ -27,11 +27,16 @@ This also fixes a part of the rest of bug 45: a replica that has followed a rest
 
 - a replica that was down while all voters, or the lone primary, restarted;
 - after a crash of all voters, one whose log was the longest;
-- a node without a checkpoint since the last change of the leader, if that leader has restarted while the node was down. The third tester found this one; storing the first index of the generation too would fix it;
+- a node without a checkpoint since the last change of the leader, if that leader has restarted while the node was down. The third tester found this one;
 - before `UPGRADE FINALIZE`, a voter without a primary, and any node if the voters have all restarted since their last change.
 
 **No fix exists** for the first two without an fsync of a second file for each append. In run 1 the node's segment ends where the others' logs do, or with an uncommitted entry. In run 2 it has one more committed write, and the others have images from before it. Every readable file is equal, because the status follows the segment.
 
+**Two fixes for the third were worked out from the code and not built**, because neither has a proof that it loses no write:
+
+- Storing the first index of the generation. A lineage proves that two logs share their records, but not the entries without a record that begin a generation. A checkpoint among those also fits a second formation on old disks. The present rule has that gap only until the next change of the leader, and this one would keep it for the whole generation.
+- Storing the sessions of all voters, and not only the leader's. A follower offers one session to any leader of its generation, so two formations on one image can both name it.
+
 **What remains.** A power loss can leave a voter's status 0.5 s behind, and a kill in the instant after an fsync by that batch. If its log is then unreadable for 20 s, it is a damaged disk of the fault model, and writes of that time are lost if a second voter has an old disk. Wrong bytes have the same effect.
 
-**Tests.** `tests/storage/test_unreadable_files.py`. The first of the exits is its expected failure.
+**Tests.** `tests/storage/test_unreadable_files.py`. Each of the four exits, and that of a lone primary, is a strict expected failure there.

@@ -68,10 +68,31 @@ def read_synced_index(node: Node) -> int:
     return int.from_bytes((node.data_directory / "log" / "status").read_bytes()[20:28], "little")
 
 
-def check_exit(cluster: Cluster, node: Node, **flags: object) -> Path:
-    """Starts `node` with an unreadable segment, and returns the path that makes it so."""
+def fail_segment_reads(cluster: Cluster, node: Node) -> Path:
+    """Returns the path that makes a segment of `node` unreadable from its next start on."""
     failure_path = preload_failing_reads(cluster, [node])
     failure_path.hardlink_to(find_file(node, "log/*.segment"))
+    return failure_path
+
+
+def start_with_unreadable_segment(cluster: Cluster, node: Node) -> Node:
+    fail_segment_reads(cluster, node)
+    try:
+        return node.start()
+    except AssertionError:
+        # Otherwise the teardown reports the exit again.
+        node.kill()
+        raise
+
+
+def restart_voters_in_turn(voters: list[Node]) -> None:
+    for voter in voters:
+        wait_until_voting(voter.restart())
+
+
+def check_exit(cluster: Cluster, node: Node, **flags: object) -> Path:
+    """Starts `node` with an unreadable segment, and returns the path that makes it so."""
+    failure_path = fail_segment_reads(cluster, node)
     node.spawn(**flags)
 
     def list_damaged_paths() -> list[Path]:
@@ -211,15 +232,8 @@ def test_replace_an_unreadable_log_of_a_replica_that_has_followed_restarted_vote
     keys.check_node(replica.start())
 
 
-LACKS_FIRST_INDEX = pytest.mark.xfail(
-    reason="the state does not show that the checkpoint is of the current generation",
-    strict=False,
-)
-
-
-@pytest.mark.parametrize("has_later_leader", [False, pytest.param(True, marks=LACKS_FIRST_INDEX)])
 def test_replace_an_unreadable_log_of_a_replica_that_has_missed_a_failover(
-    cluster: Cluster, has_later_leader: bool
+    cluster: Cluster,
 ) -> None:
     primary, *_ = voters = cluster.start_voters()
     replica = cluster.start_replica(*voters).wait_for_all_vectors()
@@ -227,16 +241,56 @@ def test_replace_an_unreadable_log_of_a_replica_that_has_missed_a_failover(
     wait_for_stored_leader([replica], cluster.wait_for_primary(voters))
     write_batch(cluster, voters, keys)
     save_checkpoints([replica], keys)
-    if has_later_leader:
-        primary.execute("FAILOVER")
-        primary = cluster.wait_for_primary(voters[1:])
-        wait_for_stored_leader([replica], primary)
     kill_nodes([replica, primary])
     write_batch(cluster, [voter for voter in voters if voter is not primary], keys)
     wait_until_voting(primary.start())
     preload_failing_reads(cluster, [replica]).hardlink_to(find_file(replica, "log/*.segment"))
 
     keys.check_node(replica.start())
+
+
+@pytest.mark.xfail(
+    reason="the state does not show that the checkpoint is of the current generation",
+    raises=AssertionError,
+    strict=True,
+)
+def test_replace_an_unreadable_log_whose_last_primary_is_later_than_the_checkpoint_and_restarts(
+    cluster: Cluster,
+) -> None:
+    voters = cluster.start_voters()
+    replica = cluster.start_replica(*voters).wait_for_all_vectors()
+    replica.execute("SAVE")
+    # Whichever voter leads, its session begins after the checkpoint and ends before the start.
+    restart_voters_in_turn(voters)
+    wait_for_stored_leader([replica], cluster.wait_for_primary(voters))
+    replica.kill()
+    restart_voters_in_turn(voters)
+
+    start_with_unreadable_segment(cluster, replica).wait_until_serving()
+
+
+@pytest.mark.xfail(
+    reason="a cluster of version 4 stores no commit of the last leader",
+    raises=AssertionError,
+    strict=True,
+)
+def test_start_all_voters_with_an_unreadable_log_before_the_upgrade_is_finalized(
+    cluster: Cluster,
+) -> None:
+    founder = cluster.create_node()
+    shutil.unpack_archive(DIRECTORIES_PATH / "version-4.zip", cluster.directory)
+    (cluster.directory / "data").rename(founder.data_directory)
+    added = cluster.start_replica(cluster.wait_for_primary([founder.start()]))
+    added.wait_for_all_vectors()
+    # The change goes on after an election that interrupts the command.
+    with suppress(redis.ResponseError):
+        founder.execute("VOTER", "ADD", "127.0.0.1", added.port)
+    wait_until_voting(added)
+    kill_nodes(cluster.nodes)
+    voter, other = sorted(cluster.nodes, key=read_synced_index)
+    other.start()
+
+    wait_until_voting(start_with_unreadable_segment(cluster, voter))
 
 
 CANNOT_COMPARE = pytest.mark.xfail(
@@ -265,6 +319,34 @@ def test_repeat_the_read_of_a_log_beside_voters_that_have_restarted(
 
     keys.check_node(replica)
     assert (replica.data_directory / "log.damaged").exists() == is_permanent
+
+
+@CANNOT_COMPARE
+def test_start_all_voters_while_the_longest_log_is_unreadable(cluster: Cluster) -> None:
+    voter, other = voters = cluster.start_voters((4, 2))
+    wait_for_stored_leader(voters, voter)
+    other.pause()
+    with suppress(redis.RedisError):
+        voter.execute("HSET", "unacknowledged", "field", 1)
+    kill_nodes(voters)
+    assert read_synced_index(voter) > read_log_rank(other.start())[-1]
+
+    wait_until_voting(start_with_unreadable_segment(cluster, voter))
+
+
+@pytest.mark.xfail(
+    reason="only the unreadable segment shows whether the replica has all writes",
+    raises=AssertionError,
+    strict=True,
+)
+def test_start_a_lone_primary_with_an_unreadable_log_beside_its_replica(
+    cluster: Cluster, primary: Node
+) -> None:
+    keys = StoredKeys(primary, key_count=200)
+    save_checkpoints([primary, cluster.start_replica(primary)], keys)
+    primary.kill()
+
+    keys.check_node(start_with_unreadable_segment(cluster, primary))
 
 
 @pytest.mark.parametrize("role", ["replica", "voter"])
