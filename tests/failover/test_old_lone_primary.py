@@ -20,14 +20,33 @@ def wait_for_detail(node: Node, text: str) -> None:
     wait_until(lambda: text in node.get_info().get("detail", ""), f"{text!r} in the detail")
 
 
-def start_on_old_disk(cluster: Cluster, primary: Node) -> Node:
+def replace_founder(cluster: Cluster, founder: Node, command: str) -> Node:
+    """Returns the lone primary that `command` has made of a replica of `founder`."""
+    successor = cluster.start_replica(founder).wait_for_all_vectors()
+    if command == "REMOVE":
+        change_voters(cluster, [founder, successor], "ADD", successor)
+        change_voters(cluster, [founder, successor], "REMOVE", founder)
+    founder.kill()
+    if command == "FORCE":
+        force_failover(successor)
+    wait_until(lambda: try_write(successor) == "OK", "a write")
+    return successor
+
+
+def start_on_old_disk(cluster: Cluster, primary: Node, adds_lost_voter: bool = False) -> Node:
     """Returns the paused replica that alone holds the key `later`."""
     replica = cluster.start_replica(primary).wait_for_all_vectors()
     image = copy_disk(primary)
     primary.execute("HSET", "later", "field", 1)
-    wait_for_convergence([primary, replica])
+    voters = [primary]
+    if adds_lost_voter:
+        voters.append(cluster.start_replica(primary).wait_for_all_vectors())
+        change_voters(cluster, voters, "ADD", voters[1])
+        wait_until(lambda: try_write(cluster.wait_for_primary(voters)) == "OK", "a write")
+    wait_for_convergence([*voters, replica])
     replica.execute("SAVE")
     replica.pause()
+    kill_nodes(voters)
     replace_disk(primary, image)
     cluster.wait_for_primary([primary.start()])
     return replica
@@ -69,14 +88,17 @@ def test_stop_serving_once_the_replica_arrives_until_one_node_is_forced(
 
 
 @pytest.mark.parametrize("is_removed", [False, True])
+@pytest.mark.parametrize("command", [None, "FORCE", "REMOVE", "ADD"])
 def test_stop_the_voters_that_it_has_added_before_the_replica_arrives(
-    cluster: Cluster, primary: Node, is_removed: bool
+    cluster: Cluster, primary: Node, command: str | None, is_removed: bool
 ) -> None:
-    replica = start_on_old_disk(cluster, primary)
+    if command in ("FORCE", "REMOVE"):
+        primary = replace_founder(cluster, primary, command)
+    replica = start_on_old_disk(cluster, primary, adds_lost_voter=command == "ADD")
     for _ in range(10):
         primary.execute("HINCRBY", "mistaken", "field", 1)
     added = cluster.start_replica(primary).wait_for_all_vectors()
-    change_voters(cluster, [primary], "ADD", added)
+    change_voters(cluster, [primary, added], "ADD", added)
     if is_removed:
         change_voters(cluster, [primary, added], "REMOVE", primary)
 
@@ -89,17 +111,21 @@ def test_stop_the_voters_that_it_has_added_before_the_replica_arrives(
     assert cluster.wait_for_primary([replica]).execute("KEYS", "[lm]*") == [b"later"]
 
 
-@pytest.mark.parametrize("is_stopped", [False, True])
+@pytest.mark.parametrize(
+    ("is_forced", "is_stopped"), [(False, False), (False, True), (True, False)]
+)
 def test_keep_the_added_voters_serving_when_a_replica_of_the_old_disk_arrives(
-    cluster: Cluster, primary: Node, is_stopped: bool
+    cluster: Cluster, primary: Node, is_forced: bool, is_stopped: bool
 ) -> None:
+    if is_forced:
+        primary = replace_founder(cluster, primary, "FORCE")
     image = copy_disk(primary)
     if is_stopped:
         cluster.wait_for_primary([primary.restart()])
     primary.execute("HSET", "later", "field", 1)
     added = [cluster.start_replica(primary).wait_for_all_vectors() for _ in range(2)]
     for node in added:
-        change_voters(cluster, cluster.nodes, "ADD", node)
+        change_voters(cluster, [primary, *added], "ADD", node)
     primary.kill()
     cluster.wait_for_primary(added)
     for node in added:

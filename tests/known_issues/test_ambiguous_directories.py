@@ -48,30 +48,3 @@ def test_stop_the_voters_that_an_image_of_a_stopped_primary_has_added(
     replica.start()
 
     wait_until(lambda: primary.get_info()["state"] != "serving", "the end of reads", 5)
-
-
-@pytest.mark.xfail(
-    reason="a lineage does not name the leaderships that had one voter",
-    raises=AssertionError,
-    strict=True,
-)
-def test_stop_the_voters_that_an_old_disk_of_a_forced_primary_has_added(
-    cluster: Cluster, primary: Node, tmp_path: Path
-) -> None:
-    forced = cluster.start_replica(primary).wait_for_all_vectors()
-    primary.kill()
-    forced.wait_for_detail("no primary is reachable").execute("FAILOVER", "FORCE")
-    replica = cluster.start_replica(forced).wait_for_all_vectors()
-    forced.pause()
-    shutil.copytree(forced.data_directory, tmp_path / "image")
-    forced.resume()
-    cluster.wait_for_primary([forced]).execute("HSET", "acknowledged", "field", 1)
-    wait_for_convergence([forced, replica])
-    assert replica.terminate() == 0
-    cluster.wait_for_primary([forced.restart(data_dir=tmp_path / "image")])
-    added = cluster.start_replica(forced).wait_for_all_vectors()
-    forced.execute("VOTER", "ADD", "127.0.0.1", added.port)
-
-    replica.start()
-
-    wait_until(lambda: forced.get_info()["state"] != "serving", "the end of reads", 5)

@@ -133,8 +133,7 @@ impl Supervisor {
         // A voter of this group has taken part in its formation with all that it had.
         let is_successor = claimant.history == own.history
             && !own.voters.contains(&claimant.address)
-            && (claimant.succeeds_voters_of(&own)
-                || (ends_leadership_early && claimant.has_only_founder_of(&own)));
+            && (claimant.succeeds_voters_of(&own) || ends_leadership_early);
         if !was_followed && !is_successor && !claimant.knows_force_after(&own) {
             return Ok(());
         }

@@ -101,9 +101,9 @@ pub async fn check_primary(
         && own.ancestry.revision < primary.ancestry.revision
         && (own.voters.iter().all(is_removed) || (own.is_fenced && is_removed(&own.address)));
     // The removal itself can have been made on an old disk.
-    if predates_removal && own.has_only_founder_of(primary) {
+    if predates_removal {
         let LogEnd { lineage, position } = context.host.read_log_end().await;
         return Ok(!lineage.outlasts_leadership(position, &end.lineage));
     }
-    Ok(predates_removal)
+    Ok(false)
 }

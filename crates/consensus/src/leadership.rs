@@ -11,6 +11,7 @@ use crate::pending_force::resume_commits;
 use crate::session::{Leadership, Session, get_contact_timeout};
 use crate::status::Role;
 use openraft::ReadPolicy;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -87,6 +88,29 @@ async fn begin_leadership(context: &Context, session: &Session) -> Result<(), Pr
     }));
     context.publish_status();
     Ok(())
+}
+
+/// True if each leader since the last record, including its writer, was this node and ended as the only
+/// voter. No failover can then have dropped a later record. False if that record is purged.
+pub async fn continues_lone_primary(context: &Context) -> io::Result<bool> {
+    let (log, mut later_leader_id) = (&context.log, None);
+    let bounds = log.get_bounds();
+    for index in (bounds.first_index..=bounds.last_index).rev() {
+        let header = log.read_header(index).await?;
+        let leader_id = Some(header.log_id.leader_id);
+        let addresses = header.membership.nodes().map(|(_, address)| address);
+        if leader_id != later_leader_id && addresses.ne([&context.config.address]) {
+            return Ok(false);
+        }
+        if !log.read_entries(index, index, 0).await?[0]
+            .record
+            .is_empty()
+        {
+            return Ok(true);
+        }
+        later_leader_id = leader_id;
+    }
+    Ok(false)
 }
 
 pub async fn confirm_commit_index(context: &Context) -> Result<LogIndex, ProposeError> {

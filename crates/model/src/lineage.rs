@@ -7,11 +7,15 @@ use serde::{Deserialize, Serialize};
 
 /// Leaderships kept in addition to the first one.
 const MAX_RECENT_LEADERSHIP_COUNT: usize = 4096;
+/// The high bits of the nonce of a leadership that continues its own node's as the only voter. Every
+/// release stores and sends the nonce unchanged, so this needs no cluster version.
+const LONE_NONCE_TAG: u64 = 0x4c4f;
+const RANDOM_BIT_COUNT: u32 = 48;
 
 /// One period of a node as the primary.
 #[derive(Clone, Copy, Debug, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct Leadership {
-    /// Random, so a primary that returns with an old disk never repeats one.
+    /// From `create_nonce`, so a primary that returns with an old disk never repeats one.
     #[n(0)]
     pub nonce: u64,
     /// Last position of the previous leadership.
@@ -20,6 +24,22 @@ pub struct Leadership {
     /// True if `FAILOVER FORCE` started the leadership.
     #[n(2)]
     pub is_forced: bool,
+}
+
+impl Leadership {
+    /// `continues_lone_primary`: the same node led the previous leadership, and ended it as the only voter.
+    pub fn create_nonce(random_bits: u64, continues_lone_primary: bool) -> u64 {
+        let low_bits = random_bits % (1 << RANDOM_BIT_COUNT);
+        match continues_lone_primary {
+            true => (LONE_NONCE_TAG << RANDOM_BIT_COUNT) | low_bits,
+            false if random_bits >> RANDOM_BIT_COUNT == LONE_NONCE_TAG => low_bits,
+            false => random_bits,
+        }
+    }
+
+    fn continues_lone_primary(&self) -> bool {
+        !self.is_forced && self.nonce >> RANDOM_BIT_COUNT == LONE_NONCE_TAG
+    }
 }
 
 #[derive(Clone, Debug, Default, Eq, PartialEq, Serialize, Deserialize, Encode, Decode)]
@@ -123,12 +143,20 @@ impl Lineage {
         successor.map_or(position, |leadership| leadership.parent_position)
     }
 
-    /// True if `other` ends the last leadership that it shares with this history before this one does, up
-    /// to `position`. Either `other` has lost commits, or this one has committed entries that it had dropped.
+    /// True if this history, up to `position`, proves that a lone primary of `other` has started on an old
+    /// disk: it has later records of the leadership that was on that disk. After a failover they prove
+    /// nothing, because voters on old disks can commit the records that it has dropped.
     pub fn outlasts_leadership(&self, position: Position, other: &Lineage) -> bool {
+        let (_, index) = self.find_last_shared_leadership(other);
+        let max_count = self.leaderships.len().max(other.leaderships.len());
+        let has_expired = index == 0 && max_count > MAX_RECENT_LEADERSHIP_COUNT;
+        let ends_early = |successor: &Leadership| {
+            successor.continues_lone_primary()
+                && successor.parent_position < self.find_end_of_shared_leadership(position, other)
+        };
         self.get_cluster_id() == other.get_cluster_id()
-            && other.find_end_of_shared_leadership(Position(u64::MAX), self)
-                < self.find_end_of_shared_leadership(position, other)
+            && !has_expired
+            && other.leaderships.get(index + 1).is_some_and(ends_early)
     }
 
     /// Returns the last position that this history up to `position` shares with `other` up to
@@ -287,19 +315,33 @@ mod tests {
     }
 
     #[test]
-    fn outlast_a_leadership_only_with_later_commits_of_it() {
+    fn outlast_a_leadership_only_with_later_commits_of_a_lone_primary() {
         let own = create_lineage(&[(1, 0, false), (2, 40, false)]);
-        for (leaderships, expected) in [
-            (&[(1, 0, false), (2, 40, false), (3, 49, false)][..], true),
-            (&[(1, 0, false), (3, 39, false)], true),
-            (&[(1, 0, false), (2, 40, false), (3, 50, false)], false),
-            (&[(1, 0, false), (3, 40, false)], false),
-            (&[(1, 0, false)], false),
-            (&[(9, 0, false), (3, 39, false)], false),
+        let lone = Leadership::create_nonce(3, true);
+        let elected = Leadership::create_nonce(lone, false);
+        for (successors, expected) in [
+            (&[(2, 40, false), (lone, 49, false)][..], true),
+            (&[(lone, 39, false), (4, 60, false)], true),
+            (&[(2, 40, false), (lone, 50, false)], false),
+            (&[(lone, 40, false)], false),
+            (&[(lone, 39, true)], false),
+            (&[(elected, 39, false), (lone, 39, false)], false),
+            (&[], false),
         ] {
-            let outlasts = own.outlasts_leadership(Position(50), &create_lineage(leaderships));
-            assert_eq!(outlasts, expected, "{leaderships:?}");
+            let other = create_lineage(&[&[(1, 0, false)], successors].concat());
+            let outlasts = own.outlasts_leadership(Position(50), &other);
+            assert_eq!(outlasts, expected, "{successors:?}");
         }
+        let other_cluster = create_lineage(&[(9, 0, false), (lone, 39, false)]);
+        assert!(!own.outlasts_leadership(Position(50), &other_cluster));
+    }
+
+    #[test]
+    fn outlast_no_leadership_whose_successor_has_expired() {
+        let create_leadership = |index| (Leadership::create_nonce(index, true), index, false);
+        let leaderships: Vec<_> = (0..5000).map(create_leadership).collect();
+        let other = create_lineage(&leaderships[..3]);
+        assert!(!create_lineage(&leaderships).outlasts_leadership(Position(5000), &other));
     }
 
     #[test]

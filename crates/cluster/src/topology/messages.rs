@@ -38,7 +38,7 @@ pub(super) struct Claim {
     /// Release 0.4.0 sends none, and claims only as a read replica.
     #[n(3)]
     pub state: Option<PeerState>,
-    /// The node has later commits of a leadership than that history has. Release 0.4.0 sends none.
+    /// The result of `Lineage::outlasts_leadership` for that history. Release 0.4.0 sends none.
     #[n(4)]
     pub ends_leadership_early: Option<bool>,
 }

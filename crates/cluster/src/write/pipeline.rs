@@ -140,7 +140,8 @@ impl<'a> Pipeline<'a> {
             last_space_record_bytes: 0,
         };
         pipeline.planner.version_retention = pipeline.context.config.version_retention;
-        let nonce = rand::random();
+        let create_nonce = (context.get_consensus()).create_leadership_nonce(rand::random());
+        let nonce = context.runtime.block_on(create_nonce);
         let new_cluster = new_cluster_id.map(|cluster_id| Maintenance::BeginCluster { cluster_id });
         let leadership = Maintenance::BeginLeadership { nonce, is_forced };
         let skip =

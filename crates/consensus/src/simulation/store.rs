@@ -1,7 +1,6 @@
 //! The model of a store: the entries that it has applied, and what is wrong with it.
 
 use super::checker::decode_header;
-use super::scheduler::create_id;
 use bytes::Bytes;
 use std::sync::Arc;
 use vecgraft_log::LogEntry;
@@ -30,8 +29,8 @@ pub struct Store {
 }
 
 /// Returns the first record of a primary. It holds its nonce and, if forced, its position.
-pub fn create_leadership_record(forced_position: Option<Position>) -> Bytes {
-    let numbers = [create_id(), forced_position.unwrap_or_default().0].map(u64::to_le_bytes);
+pub fn create_leadership_record(nonce: u64, forced_position: Option<Position>) -> Bytes {
+    let numbers = [nonce, forced_position.unwrap_or_default().0].map(u64::to_le_bytes);
     [LEADERSHIP_PREFIX, numbers.as_flattened()].concat().into()
 }
 

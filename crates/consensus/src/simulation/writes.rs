@@ -134,8 +134,12 @@ impl Process {
         let confirmed_index = confirm_commit_index(self.clone()).await?.max(first_index);
         self.handle_event(Event::LeadershipConfirmed(Some(confirmed_index)));
         wait_until_applied(confirmed_index).await?;
+        let nonce = self
+            .get_consensus()
+            .create_leadership_nonce(create_id())
+            .await;
         let forced_position = is_forced.then(|| self.get_consensus().get_forced_position());
-        let record = create_leadership_record(forced_position);
+        let record = create_leadership_record(nonce, forced_position);
         let mut last_written_index = self
             .get_consensus()
             .propose(leadership_id, record, Origin::Maintenance)
