@@ -389,11 +389,15 @@ impl<'a> BatchPlan<'a> {
             if (self.overlay.catalog.find_table(table.id)).is_none_or(|entry| entry.is_indexed) {
                 continue;
             }
+            let mut previous_label = None;
             for slot in first_slot * u32::from(table.id.0 == first_id)..table.get_slot_count() {
                 self.prefetch_swept_payloads(table, slot, |&document| {
                     needs_payload_to_conform(document, &self.overlay.catalog)
                 });
+                // A long payload has many adjacent slots, and each visit copies all fields of its document.
                 let label = table.get_label(SlotIndex(slot));
+                let is_repeated = std::mem::replace(&mut previous_label, label) == label;
+                let label = label.filter(|_| !is_repeated);
                 if !self.has_step_capacity(step)
                     || (label.and_then(|id| state.keyspace.get_document(id)))
                         .is_some_and(|stored| !visit(self, step, stored))

@@ -507,3 +507,16 @@ fn give_the_memory_of_scattered_deletes_to_payload_of_another_size_at_the_limit(
     }
     check_derived_state(&primary.store);
 }
+
+#[test]
+fn backfill_a_document_once_for_all_adjacent_slots_of_its_payload() {
+    const DOCUMENT_COUNT: usize = 3;
+    let mut primary = Primary::new(1);
+    primary.write_all((0..DOCUMENT_COUNT).map(|number| set_product(number, 1000, 200_000)));
+    // Each visit copies all fields of its document, and counts toward this limit.
+    primary.planner.limits.swept_document_count = 4 * DOCUMENT_COUNT;
+    let definition = create_definition("i", "p:", vec![("n", FieldKind::Numeric)]);
+    primary.write_one(WriteCommand::CreateIndex(definition.into()));
+    let document_count = get_index_info(&primary.store, "i").document_count;
+    assert_eq!(document_count, DOCUMENT_COUNT as u64);
+}
