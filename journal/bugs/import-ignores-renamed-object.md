@@ -8,4 +8,6 @@ Found by an independent tester (a model) of clients and connectors. It now gets 
 
 **Fix.** The check names the members and how to rename them. As for an unknown column, that is an error for Parquet and a warning for JSON Lines, where the name can be a plain value in a later row. Renaming all members at once would be a new feature.
 
-**Test.** A case of the table of refused files in `tests/interchange/test_import_formats.py`.
+A first version missed an object that is null in one row, which an independent tester (a model) of the fix showed.
+
+**Tests.** `test_tell_a_renamed_object_from_a_column_with_the_prefix_of_another`, and a case of the table of refused files in `tests/interchange/test_import_formats.py`.

@@ -285,6 +285,15 @@ def test_treat_a_nan_in_a_short_parquet_list_as_a_null(primary, tmp_path):
     assert [primary.execute("HGET", f"doc:{n}", "size") for n in (1, 2)] == [b"1.5,2.5,3.5", None]
 
 
+def test_tell_a_renamed_object_from_a_column_with_the_prefix_of_another(primary, tmp_path):
+    arguments = f"import a.parquet --rename size=s --address {primary.address}"
+    pq.write_table(pa.Table.from_pylist(ROWS), tmp_path / "a.parquet")
+    assert '--rename names the object "size"' in run_command(arguments, tmp_path, 1)
+    pq.write_table(pa.table({"id": [1], "size": ["M"], "size.eu": [41]}), tmp_path / "a.parquet")
+    run_command(arguments, tmp_path)
+    assert primary.execute("HMGET", "doc:1", "s", "size.eu") == [b"M", b"41"]
+
+
 def test_check_the_first_rows_of_several_files_before_writing(primary, tmp_path):
     primary.execute(*f"FT.CREATE i PREFIX 1 doc: SCHEMA {SCHEMA}".split())
     (tmp_path / "a.jsonl").write_text(format_lines(ROWS))

@@ -194,9 +194,18 @@ impl Sample<'_> {
 
 fn check_column_names(mapping: &Mapping, sample: &Sample) -> Result<()> {
     let values = sample.rows.iter().flat_map(|(_, row)| &row.values);
-    let columns = BTreeSet::from_iter(values.map(|(name, _)| &name[..]));
+    let columns = BTreeSet::from_iter(values.clone().map(|(name, _)| &name[..]));
     let mut names = (mapping.columns.iter()).chain(mapping.renamings.iter().map(|(name, _)| name));
     let fields = sample.list_fields(mapping);
+    let list_members = |name: &str| {
+        let name = name.as_bytes();
+        Vec::from_iter((columns.iter()).filter(|own| **own != name && is_within(own, name)))
+    };
+    // A null object has a column of its own, and a plain column can have the prefix of another.
+    let is_object = |name: &str| {
+        !list_members(name).is_empty()
+            && (values.clone()).all(|(own, value)| own != name || *value == Value::Missing)
+    };
     let message = if let Some(name) = names.find(|name| {
         !columns
             .iter()
@@ -206,13 +215,11 @@ fn check_column_names(mapping: &Mapping, sample: &Sample) -> Result<()> {
             "--columns or --rename names {name:?}, which is not among the imported columns {}",
             format_names(columns)
         )
-    } else if let Some((name, field)) =
-        (mapping.renamings.iter()).find(|(name, _)| !columns.contains(name.as_bytes()))
+    } else if let Some((name, field)) = (mapping.renamings.iter()).find(|(name, _)| is_object(name))
     {
-        let members = columns.iter().filter(|own| is_within(own, name.as_bytes()));
         format!(
             "--rename names the object {name:?}: rename each of its members {}, as in {name}.MEMBER={field}.MEMBER",
-            format_names(members)
+            format_names(list_members(name))
         )
     } else if let Some(name) = mapping
         .field
