@@ -162,12 +162,13 @@ impl BlockFile {
         }
         let added_bytes = byte_count - old_byte_count;
         self.check_tmpfs_space(old_byte_count, added_bytes)?;
-        match rustix::fs::fallocate(
-            &self.buffered,
-            FallocateFlags::empty(),
-            old_byte_count,
-            added_bytes,
-        ) {
+        // An allocation that fails first takes all free blocks, which the log may need meanwhile.
+        let flags = FallocateFlags::empty();
+        let result = match added_bytes <= self.count_allocatable_bytes() {
+            true => rustix::fs::fallocate(&self.buffered, flags, old_byte_count, added_bytes),
+            false => Err(Errno::NOSPC),
+        };
+        match result {
             Ok(()) => Ok(()),
             Err(Errno::OPNOTSUPP) => self.buffered.set_len(byte_count),
             Err(errno) => Err(io::Error::new(
@@ -178,6 +179,17 @@ impl BlockFile {
                 ),
             )),
         }
+    }
+
+    /// Unlike `get_free_bytes`, it includes the blocks that are reserved for root, if this process may use them.
+    fn count_allocatable_bytes(&self) -> u64 {
+        rustix::fs::fstatfs(&self.buffered).map_or(u64::MAX, |usage| {
+            let block_count = match rustix::process::geteuid().is_root() {
+                true => usage.f_bfree,
+                false => usage.f_bavail,
+            };
+            block_count.saturating_mul(usage.f_frsize as u64)
+        })
     }
 
     /// Zeroes a range and frees its whole blocks. Returns false, and changes nothing, if the file
