@@ -20,3 +20,5 @@ Frees by other threads are then only queued on the page, until the owner allocat
 Without any reclaim, a thread would use atomic operations to free even its own recent blocks. More frequent collections bound nothing for a thread that sleeps.
 
 **Test.** `return_the_pages_of_an_idle_thread_whose_blocks_another_frees` is deterministic: 6 of 128 MiB return without the fix.
+
+**Cost.** None that could be measured. An 8-core node loaded 500,000 marketplace documents, and served 15 s of 10,000 writes/s and 15 s of 2,000 searches/s. In four alternating runs that took 306 to 343 s of CPU time before, and 276 to 338 s afterwards.

@@ -16,4 +16,6 @@ Found by an independent tester (a model) of clients and connectors. Fixed.
 
 **Cost.** A program that keeps the first id and changes its connection gets an error; the changelog has the step. redis-py, redisvl and node-redis return the id of each reply. After a lost reply the client must repeat the aggregation.
 
+**What remains.** A program that itself repeats a read on the same connection, after a timeout of its client, skips a page: it looks like one that keeps the first id. This was read, not run.
+
 **Test.** `test_skip_no_page_of_a_cursor_whose_read_is_resent` in `tests/test_aggregation.py`.

@@ -437,6 +437,41 @@ def test_lead_in_the_last_space_of_a_disk_despite_background_work(
     assert primary.execute("DBSIZE") == 0
 
 
+def test_lead_below_the_reserve_despite_a_backfill_of_large_documents(
+    small_disk: Path, cluster: Cluster
+) -> None:
+    primary = cluster.start_primary(data_dir=small_disk / "data", log_retention="1mb")
+    for number in range(2):
+        primary.execute("HSET", number, "text", os.urandom(12 << 20).hex())
+    # The memory limit pauses the backfill until the next restart.
+    primary.kill()
+    primary.start(max_memory="56mb")
+    cluster.wait_for_primary().execute("FT.CREATE", "index", "SCHEMA", "text", "TEXT")
+    primary.execute("SAVE")
+    primary.kill()
+    fill_disk(small_disk, 20 << 20)
+    # This start removes the retained log, so that the next one frees nothing.
+    primary.start().wait_until_serving()
+    primary.kill()
+    fill_disk(small_disk, 20 << 20)
+    primary.start(max_memory="1gb")
+    cluster.wait_for_primary().execute("FLUSHALL")
+    assert primary.execute("DBSIZE") == 0
+
+
+def test_flush_after_a_delete_has_reached_the_last_space(
+    small_disk: Path, cluster: Cluster
+) -> None:
+    primary = cluster.start_primary(data_dir=small_disk / "data")
+    keys = [f"{number:0100}" for number in range(30_000)]
+    execute_commands(primary, (("HSET", key, "field", 1) for key in ["kept", *keys]))
+    primary.execute("SAVE")
+    fill_disk(small_disk, 13 << 20)
+    assert primary.execute("DEL", *keys) == len(keys)
+    primary.execute("FLUSHALL")
+    assert primary.execute("DBSIZE") == 0
+
+
 @pytest.mark.parametrize("is_voter", [False, True])
 def test_catch_up_on_more_log_than_the_disk_can_hold_beside_a_checkpoint(
     small_disk: Path, cluster: Cluster, is_voter: bool

@@ -79,7 +79,7 @@ async fn wait_for_backup(context: &Context) -> Result<(), OperatorError> {
         }
         if !is_loading || context.host.get_state().has_load_failed {
             return Err(OperatorError::Refused(format!(
-                "the backup on {address} is incomplete or damaged, as its detail in INFO replication says; copy it again into an empty directory"
+                "the backup on {address} is incomplete or damaged, or needs more memory, as its detail in INFO replication says; copy it again into an empty directory, or give the node that memory"
             )));
         }
         if started_at.elapsed() >= VOTER_TIMEOUT {

@@ -88,8 +88,8 @@ struct Pipeline<'a> {
     /// `None` while the window may hold the writes of clients.
     last_reply_time: Option<Instant>,
     report_time: Instant,
-    /// The records since the disk has had only the space for a restart.
-    last_space_record_bytes: u64,
+    /// The records that were planned since the disk has had only the space for a restart. `None` with more.
+    last_space_record_bytes: Option<u64>,
 }
 
 impl<'a> Pipeline<'a> {
@@ -137,7 +137,7 @@ impl<'a> Pipeline<'a> {
             window: Window::new(),
             last_reply_time: None,
             report_time: Instant::now(),
-            last_space_record_bytes: 0,
+            last_space_record_bytes: None,
         };
         pipeline.planner.version_retention = pipeline.context.config.version_retention;
         let create_nonce = (context.get_consensus()).create_leadership_nonce(rand::random());
@@ -156,7 +156,7 @@ impl<'a> Pipeline<'a> {
             ..Batch::default()
         };
         // No limit can refuse this record, and a step of background work could fill the disk.
-        pipeline.planner.omits_background_work = pipeline.measure_delete_allowance().is_some();
+        pipeline.planner.omits_background_work = !context.log.has_space();
         pipeline.propose_batch(batch);
         pipeline.planner.omits_background_work = false;
         pipeline.window.collect_batches(Duration::MAX);
@@ -215,7 +215,8 @@ impl<'a> Pipeline<'a> {
         limits.spare_disk_bytes = (limits.spare_disk_bytes).min(context.log.measure_record_space());
         let allowance_bytes = self.measure_delete_allowance();
         limits.log_bytes = allowance_bytes.unwrap_or(u64::MAX);
-        self.last_space_record_bytes *= u64::from(allowance_bytes.is_some());
+        self.last_space_record_bytes =
+            allowance_bytes.and(self.last_space_record_bytes.or(Some(0)));
         self.planner.set_node_limits(limits);
         if has_pending_work
             || !batch.transactions.is_empty()
@@ -285,7 +286,9 @@ impl<'a> Pipeline<'a> {
         let free_bytes = self.context.log.measure_last_free_bytes()?;
         Some(match free_bytes < 2 * DELETE_ALLOWANCE_BYTES {
             true => 0,
-            false => DELETE_ALLOWANCE_BYTES.saturating_sub(self.last_space_record_bytes),
+            false => {
+                DELETE_ALLOWANCE_BYTES.saturating_sub(self.last_space_record_bytes.unwrap_or(0))
+            }
         })
     }
 
@@ -346,7 +349,9 @@ impl<'a> Pipeline<'a> {
             true => Origin::Maintenance,
             false => Origin::Client,
         };
-        self.last_space_record_bytes += planned.record.as_ref().map_or(0, Bytes::len) as u64;
+        if let Some(byte_count) = &mut self.last_space_record_bytes {
+            *byte_count += planned.record.as_ref().map_or(0, Bytes::len) as u64;
+        }
         self.last_reply_time.take_if(|_| origin == Origin::Client);
         let needs_confirmation = planned.record.is_none() && origin == Origin::Client;
         let proposed = ProposedBatch {
