@@ -168,7 +168,7 @@ At 4M `text` vectors and the least effort, 9% of the queries with an opposed fil
 | **Abandon after 2, if the filter accepts an unexpected share of the expanded nodes** | 0.985, 58 | 0.983, 109 | 0.990, 21 | 0.975, 48 |
 
 I had expected the accepted share to be low in the failing searches. It is as often high: the traversal has entered one cluster of matches, and misses another. The hardest sixth of the independent filters keep
-0.93 at `k` = 100. Only the costly rules above help them, and their class as a whole has 0.975.
+0.93 at `k` = 100. Only the costly rules above help them, and their class as a whole has 0.975. No test of a size for CI shows it: at 120,000 vectors such a filter has 1.000, and at 2M its farthest sixth has 0.959.
 
 ## What remains
 
@@ -176,6 +176,6 @@ I had expected the accepted share to be low in the failing searches. It is as of
 - **The farthest sixth of the `text` queries had 0.94 at `k` = 10** at 19M. With the later seeds, one run at 18M measured 0.968 ± 0.005. Their missing neighbors share a rare word with them and lie in other categories. Three more levels give 0.968 for four times the cost, 256 seeded
   cells 0.942, and a cell search 0.964. [Calibration](stable-calibration.md) raises the effort for them.
 - Brand names on real embeddings miss one or two neighbors each, which no observation predicts well: the best caught 40% of those misses in 5% of the ordinary queries.
-- [A series among loose categories](bugs/series-among-loose-categories.md) is missed above 2^19 vectors.
+- [A series among loose categories](bugs/series-among-loose-categories.md) is missed above 2^21 vectors, and in some data above 2^19.
 - Series queries in tight categories have 0.998 or more at 1M and 4M, with 300 first queries of each kind, and a scan for each that is not a product's own. They were not measured above that. Hits that are near by chance come nearer as an index grows, so the thresholds on the relative distance will catch fewer of them.
 - A search reads at least the vectors of its hits, which is 37 for the marketplace's mix of `k`. With 4 bits for each component it reads two to four times that, and a margin that is smaller by one standard deviation costs hard queries 0.01.

@@ -1,4 +1,4 @@
-# A product of a small series misses its series among loose categories (open above 2^19 vectors)
+# A product of a small series misses its series among loose categories (partly fixed)
 
 **Found by** an independent tester (a model), whose part was the core.
 
@@ -22,4 +22,38 @@ At 4M a scan reads 80 times the codes of an ordinary search, so even the model w
 **Cost.** In such a small index, about 4% of the ordinary searches among loose categories scan. Another tester measured 2 to 2.7 times their codes at 400,000 vectors, and 1.4 to 1.9 times their CPU time.
 A query with unrelated noise of 0.7 of its norm scans in two thirds of the searches, at 2.7 times the CPU time and for no gain. It differs from a series query only in that no product shares its direction, which only the scan shows.
 
-**Test.** `test_find_the_series_of_a_product_among_loose_categories` in `tests/test_distant_clusters.py`. Its case of 540,000 vectors is expected to fail.
+## A second rule, up to 2^21 vectors
+
+The observations above describe the query. These trials used 21, also of the nearest cell and its members, logged by an instrumented build. Each data set had 400 to 5,000 first queries at the default effort, and the table
+assumes that a scan misses nothing. The thresholds were fitted on the series data and `text` at 2M, except the limit on the radius, which also used `text` in 768 dimensions.
+
+| A further scan if | Recall of the series: 540,000; 1.5M | Other products that scan | `text` queries that scan, 2M |
+|---|---|---|---|
+| Never | 0.788; 0.700 | 0%; 0% | 0% |
+| The first rule holds | 0.958; 0.944 | 5%; 2% | 4.2% |
+| The same, and the query is 2 interquartile ranges beyond the cell's median member | 0.912; 0.889 | 2%; 1% | 1.0% |
+| The same from a relative distance of 0.36, and the cell's squared radius is below 0.235 of the background | 0.916; 0.894 | 4%; 2% | 0.2% |
+| Boosted trees on all observations say so, cross-validated | 0.981; 0.963 | 5%; 3% | 0.1% |
+| The hits are beyond a threshold that grows with the *dispersion* of the members' distances | 0.951; 0.934 | 4%; 2% | 0.6%, but 13% in 768 dimensions |
+| **The threshold also grows with the relative distance, and that radius is below 0.265** | 0.962; 0.963 | 12%; 6% | 0.2% |
+
+I had expected the query to stand out among the members of its cell. It does so no more than a far `text` query. What differs is the cell: that of a far `text` query is wide or mixes topics. So the rule recognizes
+a kind of data more than a kind of query, and looser categories escape it.
+
+**Fix.** `is_outlier_of_compact_cell` applies the last rule to searches without a filter, or with one that accepts over half of the vectors. Under a narrower filter all hits are far.
+
+**Cost.**
+
+| Queries | Further scans |
+|---|---|
+| Ordinary products of the series data, 540,000; 1.5M | 12%; 6%. By calculation that is about 3 times their codes. |
+| `text`, 540,000; 2M | 0.5%; 0.2%. A seventh of them read the members of one cell. |
+| Unrelated queries on the same | 0.5%; 1.6% |
+| `text`, 250,000 × 768; `catalog`, 600,000; 150,000 MiniLM embeddings of package descriptions | None |
+
+The marketplace workload at 2M read 35,600, 34,700 and 32,000 codes for each search, and 36,400, 33,500 and 33,200 before, in alternating runs on one index.
+A primary and a replica with other shard counts gave equal answers and scan counts under writes, with each of the three metrics.
+
+**Open.** Above 2^21 vectors neither rule applies: the rule was measured only up to 2M, and at 19M each 0.1% of scans adds 6% to the marketplace's codes. Above 2^19, narrow filters and looser categories stay as they were.
+
+**Tests.** `test_find_the_series_of_a_product_among_*` in `tests/test_distant_clusters.py`. That of looser categories is expected to fail.
