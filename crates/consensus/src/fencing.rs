@@ -20,6 +20,7 @@ use crate::supervisor::Supervisor;
 use crate::survey::call_any_node;
 use futures_util::future::join_all;
 use std::io;
+use vecgraft_model::EarlyEnd;
 
 /// True if `node` is a voter for `claimant`, but `claimant` is none for `node`.
 pub fn is_claimed(node: &PeerState, claimant: &PeerState) -> bool {
@@ -108,12 +109,12 @@ impl Supervisor {
 
     /// The history of `leadership_id` lacks committed writes of `claimant`. That proves old disks only
     /// if these voters or their successors have committed the writes, if a force has superseded them, or
-    /// if it `ends_leadership_early`: it continues a lone primary from before that one's last commit.
+    /// if `early_end` shows that it continues a lone primary from before that one's last commit.
     pub async fn fence_group(
         &mut self,
         leadership_id: u64,
         claimant: &PeerState,
-        ends_leadership_early: bool,
+        early_end: Option<EarlyEnd>,
     ) -> io::Result<()> {
         let context = self.context.clone();
         let own = context.read_peer_state().await?;
@@ -133,7 +134,7 @@ impl Supervisor {
         // A voter of this group has taken part in its formation with all that it had.
         let is_successor = claimant.history == own.history
             && !own.voters.contains(&claimant.address)
-            && (claimant.succeeds_voters_of(&own) || ends_leadership_early);
+            && (claimant.succeeds_voters_of(&own) || claimant.proves_old_disk_of(&own, early_end));
         if !was_followed && !is_successor && !claimant.knows_force_after(&own) {
             return Ok(());
         }

@@ -103,7 +103,8 @@ pub async fn check_primary(
     // The removal itself can have been made on an old disk.
     if predates_removal {
         let LogEnd { lineage, position } = context.host.read_log_end().await;
-        return Ok(!lineage.outlasts_leadership(position, &end.lineage));
+        let early_end = lineage.find_early_end(position, &end.lineage);
+        return Ok(!own.proves_old_disk_of(primary, early_end));
     }
     Ok(false)
 }

@@ -58,6 +58,19 @@ pub struct HistoryPoint {
     pub position: Position,
 }
 
+/// How another history continues a leadership of which this one has later records.
+#[derive(Clone, Copy, Debug, Eq, PartialEq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum EarlyEnd {
+    /// Its lone primary has restarted, so on an old disk.
+    #[n(0)]
+    LonePrimary,
+    /// By a failover, or by a restart without a tag, as those of earlier releases are. A failover proves
+    /// nothing, because voters on old disks can commit the records that it has dropped.
+    #[n(1)]
+    Unknown,
+}
+
 /// How a node's state relates to the history of another node.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
 pub enum HistoryRelation {
@@ -143,20 +156,20 @@ impl Lineage {
         successor.map_or(position, |leadership| leadership.parent_position)
     }
 
-    /// True if this history, up to `position`, proves that a lone primary of `other` has started on an old
-    /// disk: it has later records of the leadership that was on that disk. After a failover they prove
-    /// nothing, because voters on old disks can commit the records that it has dropped.
-    pub fn outlasts_leadership(&self, position: Position, other: &Lineage) -> bool {
+    /// Returns `None` unless `other` ends the last leadership that it shares with this history before this
+    /// one does, up to `position`.
+    pub fn find_early_end(&self, position: Position, other: &Lineage) -> Option<EarlyEnd> {
         let (_, index) = self.find_last_shared_leadership(other);
         let max_count = self.leaderships.len().max(other.leaderships.len());
         let has_expired = index == 0 && max_count > MAX_RECENT_LEADERSHIP_COUNT;
-        let ends_early = |successor: &Leadership| {
-            successor.continues_lone_primary()
-                && successor.parent_position < self.find_end_of_shared_leadership(position, other)
-        };
-        self.get_cluster_id() == other.get_cluster_id()
+        let successor = other.leaderships.get(index + 1)?;
+        let ends_early = self.get_cluster_id() == other.get_cluster_id()
             && !has_expired
-            && other.leaderships.get(index + 1).is_some_and(ends_early)
+            && successor.parent_position < self.find_end_of_shared_leadership(position, other);
+        ends_early.then(|| match successor.continues_lone_primary() {
+            true => EarlyEnd::LonePrimary,
+            false => EarlyEnd::Unknown,
+        })
     }
 
     /// Returns the last position that this history up to `position` shares with `other` up to
@@ -315,33 +328,45 @@ mod tests {
     }
 
     #[test]
-    fn outlast_a_leadership_only_with_later_commits_of_a_lone_primary() {
+    fn find_the_early_end_of_a_leadership_and_its_kind() {
         let own = create_lineage(&[(1, 0, false), (2, 40, false)]);
         let lone = Leadership::create_nonce(3, true);
         let elected = Leadership::create_nonce(lone, false);
         for (successors, expected) in [
-            (&[(2, 40, false), (lone, 49, false)][..], true),
-            (&[(lone, 39, false), (4, 60, false)], true),
-            (&[(2, 40, false), (lone, 50, false)], false),
-            (&[(lone, 40, false)], false),
-            (&[(lone, 39, true)], false),
-            (&[(elected, 39, false), (lone, 39, false)], false),
-            (&[], false),
+            (
+                &[(2, 40, false), (lone, 49, false)][..],
+                Some(EarlyEnd::LonePrimary),
+            ),
+            (
+                &[(lone, 39, false), (4, 60, false)],
+                Some(EarlyEnd::LonePrimary),
+            ),
+            (&[(2, 40, false), (lone, 50, false)], None),
+            (&[(lone, 40, false)], None),
+            (&[(lone, 39, true)], Some(EarlyEnd::Unknown)),
+            (
+                &[(elected, 39, false), (lone, 39, false)],
+                Some(EarlyEnd::Unknown),
+            ),
+            (&[], None),
         ] {
             let other = create_lineage(&[&[(1, 0, false)], successors].concat());
-            let outlasts = own.outlasts_leadership(Position(50), &other);
-            assert_eq!(outlasts, expected, "{successors:?}");
+            let early_end = own.find_early_end(Position(50), &other);
+            assert_eq!(early_end, expected, "{successors:?}");
         }
         let other_cluster = create_lineage(&[(9, 0, false), (lone, 39, false)]);
-        assert!(!own.outlasts_leadership(Position(50), &other_cluster));
+        assert_eq!(own.find_early_end(Position(50), &other_cluster), None);
     }
 
     #[test]
-    fn outlast_no_leadership_whose_successor_has_expired() {
+    fn find_no_early_end_of_a_leadership_whose_successor_has_expired() {
         let create_leadership = |index| (Leadership::create_nonce(index, true), index, false);
         let leaderships: Vec<_> = (0..5000).map(create_leadership).collect();
         let other = create_lineage(&leaderships[..3]);
-        assert!(!create_lineage(&leaderships).outlasts_leadership(Position(5000), &other));
+        assert_eq!(
+            create_lineage(&leaderships).find_early_end(Position(5000), &other),
+            None
+        );
     }
 
     #[test]

@@ -398,8 +398,8 @@ impl PrimaryLink {
                 nonce: lineage.get_latest_nonce(),
                 voters,
                 state,
-                ends_leadership_early: diverged_history
-                    .map(|(own, position)| own.outlasts_leadership(position, lineage)),
+                early_end: diverged_history
+                    .and_then(|(own, position)| own.find_early_end(position, lineage)),
             });
             let poll = Poll {
                 claim,

@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 use std::sync::Arc;
 use std::time::Duration;
 use vecgraft_consensus::PeerState;
-use vecgraft_model::{Lineage, LogIndex, NodeAddress, NodeStatus, Position};
+use vecgraft_model::{EarlyEnd, Lineage, LogIndex, NodeAddress, NodeStatus, Position};
 use vecgraft_store::QuerySample;
 
 #[derive(Default, Encode, Decode)]
@@ -38,9 +38,9 @@ pub(super) struct Claim {
     /// Release 0.4.0 sends none, and claims only as a read replica.
     #[n(3)]
     pub state: Option<PeerState>,
-    /// The result of `Lineage::outlasts_leadership` for that history. Release 0.4.0 sends none.
-    #[n(4)]
-    pub ends_leadership_early: Option<bool>,
+    /// The result of `Lineage::find_early_end` for that history. Release 0.4.0 sends none.
+    #[n(5)]
+    pub early_end: Option<EarlyEnd>,
 }
 
 #[derive(Clone, Encode, Decode)]

@@ -67,8 +67,7 @@ async fn answer_poll<'a>(context: &'a Context, peer: &mut PeerRecord<'a>, poll: 
             voters: claim.voters.into_iter().collect(),
             ..PeerState::default()
         });
-        let is_early = claim.ends_leadership_early == Some(true);
-        (context.get_consensus()).report_lost_writes(leadership_id, claimant, is_early);
+        (context.get_consensus()).report_lost_writes(leadership_id, claimant, claim.early_end);
     }
     let mut is_history_complete = false;
     if let Some((lineage, _)) = &history

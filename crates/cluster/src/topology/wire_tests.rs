@@ -89,7 +89,7 @@ fn keep_the_messages_of_version_4() {
             nonce: Some(7),
             voters: vec!["d:1".into()],
             state: None,
-            ends_leadership_early: None,
+            early_end: None,
         }),
     };
     encodings.add_message("Poll", poll);

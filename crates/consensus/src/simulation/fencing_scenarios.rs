@@ -130,7 +130,7 @@ fn fence_a_lone_primary_only_for_writes_that_its_address_has_committed() {
         let send_claim = |voter: &str| {
             let process = world.get_process(0).unwrap();
             let consensus = process.get_consensus();
-            consensus.report_lost_writes(leadership_id, create_claimant(voter), false);
+            consensus.report_lost_writes(leadership_id, create_claimant(voter), None);
         };
         send_claim("copy");
         world.wait_for_writes(100).await;

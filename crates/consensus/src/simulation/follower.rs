@@ -10,7 +10,7 @@ use crate::storage::EntryLog;
 use std::sync::{Arc, Weak};
 use tokio::time::{Instant, sleep};
 use vecgraft_lifecycle::{FollowerAction, PrimaryView, State};
-use vecgraft_model::{HistoryRelation, Lineage, LogIndex, Position};
+use vecgraft_model::{EarlyEnd, HistoryRelation, Lineage, LogIndex, Position};
 
 /// A manifest is this many entries old at most when a node starts to fetch it.
 const MAX_MANIFEST_AGE: usize = 10;
@@ -96,7 +96,7 @@ impl Process {
         };
         let own_state = self.get_consensus().read_peer_state().await;
         if own_state.is_some_and(|state| state.knows_force_after(&primary)) {
-            self.send_claim(leader.clone(), leadership_id, false).await;
+            self.send_claim(leader.clone(), leadership_id, None).await;
         }
         let replaces_old_disk = self
             .get_consensus()
@@ -137,8 +137,8 @@ impl Process {
         if let Some(HistoryRelation::Diverged { .. } | HistoryRelation::OtherCluster) = relation {
             let (lineage, position) = own.get_local_history()?;
             if !view.is_forced_after(lineage) && !self.has_defect(Defect::ForgetFormerVoters) {
-                let is_early = lineage.outlasts_leadership(position, &view.lineage);
-                self.send_claim(leader, leadership_id, is_early).await;
+                let early_end = lineage.find_early_end(position, &view.lineage);
+                self.send_claim(leader, leadership_id, early_end).await;
             }
             return None;
         }
@@ -157,15 +157,11 @@ impl Process {
         &self,
         leader: Weak<Process>,
         leadership_id: u64,
-        ends_leadership_early: bool,
+        early_end: Option<EarlyEnd>,
     ) -> Option<()> {
         let claimant = self.get_consensus().read_claimant_state().await?;
         confirm_commit_index(leader.upgrade()?).await?;
-        (leader.upgrade()?.get_consensus()).report_lost_writes(
-            leadership_id,
-            claimant,
-            ends_leadership_early,
-        );
+        (leader.upgrade()?.get_consensus()).report_lost_writes(leadership_id, claimant, early_end);
         Some(())
     }
 

@@ -377,7 +377,7 @@ fn ignore_a_claim_on_an_earlier_leadership_or_on_one_of_several_voters() {
                 };
                 let claimed_id = leadership_id - u64::from(world.settings.voter_count == 1);
                 let claimant = create_claimant(&world.addresses[leader]);
-                (process.get_consensus()).report_lost_writes(claimed_id, claimant, false);
+                (process.get_consensus()).report_lost_writes(claimed_id, claimant, None);
                 sleep(OBSERVATION_PERIOD).await;
                 assert_eq!(world.get_role(leader), role);
             },
