@@ -365,8 +365,24 @@ released or checked; the commit after it restores 5ac28ac.
 - [A large routed read waited for memory that it held itself](routed-replies-wait-for-own-memory.md)
 - [A saturated disk counted as hung](saturated-disks-fail-routed-reads.md)
 - [A memory check stalled writes while it read a graph](scrub-stalls-writes.md)
-- [A product of a small series misses its series among loose categories (open above 2^19 vectors)](series-among-loose-categories.md)
+- [A product of a small series misses its series among loose categories (partly fixed)](series-among-loose-categories.md)
 - [A node that stopped failed the routed reads that were over 3 s old](stopping-node-fails-old-routed-reads.md)
 - [The benchmark of a sync spent minutes on its final check](sync-benchmark-checks-for-minutes.md)
 - [A node gave up an unreadable log for one that lacked its writes](unreadable-log-yields-to-old-disks.md)
 - [One range seemed to count half of its matches (the checker was wrong)](range-counted-half-once.md)
+- [A checkpoint that cannot fit takes the log's last space](failed-allocation-takes-last-space.md)
+- [The first record of a leadership fills the last space of a disk](first-record-fills-disk.md)
+- [redis-py's float `timeout` and `max_idle` are refused](float-times-refused.md)
+- [Idle threads keep pages whose blocks are all free](idle-threads-keep-freed-pages.md)
+- [A Parquet export does not import beside two dimensions of one field](import-checks-indexes-for-null.md)
+- [An import drops a NaN from a short Parquet list](import-drops-nan-of-short-list.md)
+- [`import --rename` of an object does nothing](import-ignores-renamed-object.md)
+- [A connected majority had no primary while one of it needed a snapshot (open)](lagging-voter-blocks-majority.md)
+- [One large record got a node killed in its redo on a tmpfs](large-record-kills-tmpfs-redo.md)
+- [`prune` deletes a backup of 0.4.0 from before a force](prune-ignores-force-after-upgrade.md)
+- [A resent `FT.CURSOR READ` skips a page](resent-cursor-read-skips-page.md)
+- [The rollback estimate refused data that 0.4.0 had admitted](rollback-estimate-too-high.md)
+- [A new router selected one of two diverged copies whose voters did not serve](router-selects-copy-without-voters.md)
+- [A backup needs more memory for its redo than its source ever used](slow-backup-exceeds-memory-in-redo.md)
+- [`FT.AGGREGATE` sorts the distance of an unnamed range as text](unnamed-range-sorts-as-text.md)
+- [The backfill of a very wide hash stalled writes](wide-hash-stalls-backfill.md)
