@@ -65,4 +65,4 @@ hubs are lifted. In a topic whose dominant element has three values it was 0.28;
 
 ## Tests
 
-`crates/graph/tests/graph/uneven_scales.rs`. `tests/known_issues/test_scans_beside_clusters.py` shows what is open.
+`crates/graph/tests/graph/uneven_scales.rs`. `tests/known_issues/test_scans_beside_clusters.py` shows what is open, by the count of vector reads: its comparison of times sometimes passed.

@@ -1,18 +1,21 @@
 """Searches whose traversal past a cluster costs as much as a scan of a small index."""
 
-import time
-
 import numpy as np
 import pytest
 
-from harness import Node, encode_vector
-from harness.search import build_knn_command, execute_commands
+from harness import Node, encode_vector, wait_until
+from harness.search import (
+    build_knn_command,
+    execute_commands,
+    get_vector_info,
+    wait_for_background_work,
+)
 
 DIMENSION = 24
 
 
-@pytest.mark.xfail(reason="the coarse traversal uses its whole budget", strict=False)
-def test_search_beside_clusters_faster_than_an_exact_search(primary: Node) -> None:
+@pytest.mark.xfail(reason="the coarse traversal uses its whole budget", strict=True)
+def test_read_a_tenth_of_the_matches_in_a_search_beside_clusters(primary: Node) -> None:
     random = np.random.default_rng(1)
     centers = random.standard_normal((100, DIMENSION))
     vectors = np.tile(centers, (600, 1)) + 0.25 * random.standard_normal((60_000, DIMENSION))
@@ -22,11 +25,10 @@ def test_search_beside_clusters_faster_than_an_exact_search(primary: Node) -> No
     execute_commands(
         primary, (("HSET", n, "n", n, "v", encode_vector(v)) for n, v in enumerate(vectors))
     )
+    wait_for_background_work(primary)
+    wait_until(lambda: get_vector_info(primary)["search_effort"], "a calibrated effort")
 
-    def measure_seconds(knn_options):
-        start_time = time.monotonic()
-        for query in queries:
-            primary.execute(*build_knn_command(10, query, "@n:[0 50000]", knn_options=knn_options))
-        return time.monotonic() - start_time
+    execute_commands(primary, (build_knn_command(10, query, "@n:[0 50000]") for query in queries))
 
-    assert measure_seconds("") < measure_seconds("HYBRID_POLICY ADHOC_BF") / 2
+    # A search reads about 13,000 vectors, and one within a cluster about 900.
+    assert int(primary.get_info("stats")["search_vector_read_count"]) < 5000 * len(queries)
