@@ -5,9 +5,17 @@ import pytest
 
 from harness import Node, encode_vector, wait_until
 from harness.recall import EmbeddingModel, GroundTruth, normalize_rows
-from harness.search import execute_commands, get_vector_info, wait_for_background_work
+from harness.search import (
+    build_knn_command,
+    execute_commands,
+    get_vector_info,
+    parse_answer,
+    wait_for_background_work,
+)
 
 DIMENSION, ROW_COUNT, CATEGORY_COUNT, QUERY_COUNT = 128, 100_000, 300, 100
+# For a recall near 0.97, so that its standard error is about 0.003.
+LARGE_QUERY_COUNT = 1200
 
 
 class Catalog:
@@ -39,6 +47,19 @@ def check_recall(primary, vectors, queries, metric="COSINE", neighbor_count=100)
     load_index(primary, vectors, metric)
     truth = GroundTruth(vectors, range(len(vectors)), queries, metric)
     assert truth.measure_recall(primary, neighbor_count) >= 0.95
+
+
+def measure_first_recall(primary, vectors, queries, metric):
+    """Returns the Euclidean recall@10. One pipeline sends all queries before calibration reacts."""
+    load_index(primary, vectors, metric)
+    replies = execute_commands(primary, (build_knn_command(10, query) for query in queries))
+    half_squares, found_count = (vectors**2).sum(axis=1) / 2, 0
+    for start in range(0, len(queries), QUERY_COUNT):
+        batch = slice(start, start + QUERY_COUNT)
+        for products, reply in zip(queries[batch] @ vectors.T, replies[batch], strict=True):
+            expected_keys = {f"d:{row}" for row in (half_squares - products).argpartition(10)[:10]}
+            found_count += len(expected_keys.intersection(parse_answer(reply).keys))
+    return found_count / (10 * len(queries))
 
 
 def measure_range_recall(primary, queries, all_distances):
@@ -94,8 +115,9 @@ def test_find_the_neighbors_of_a_profile_among_gaussian_clusters(primary: Node) 
     def sample_vectors(count):
         return np.float32(random.choice(centers, count) + 0.6 * random.standard_normal((count, 32)))
 
-    vectors, queries = sample_vectors(200_000), (sample_vectors(300) + sample_vectors(300)) / 2
-    check_recall(primary, vectors, queries, "L2", 10)
+    vectors = sample_vectors(200_000)
+    queries = (sample_vectors(LARGE_QUERY_COUNT) + sample_vectors(LARGE_QUERY_COUNT)) / 2
+    assert measure_first_recall(primary, vectors, queries, "L2") >= 0.95
 
 
 def test_find_99_percent_of_a_range_near_the_mean_of_gaussian_clusters(primary: Node) -> None:
@@ -114,11 +136,7 @@ def test_find_99_percent_of_a_range_near_the_mean_of_gaussian_clusters(primary: 
     assert measure_recall(queries) >= 0.99
 
 
-LARGE_INDEX_FAILURE = pytest.mark.xfail(reason="only a small index scans for them", strict=False)
-
-
-@pytest.mark.parametrize("row_count", [300_000, pytest.param(540_000, marks=LARGE_INDEX_FAILURE)])
-def test_find_the_series_of_a_product_among_loose_categories(primary: Node, row_count: int) -> None:
+def measure_series_recall(primary, row_count, offset_norm=1.1):
     catalog = Catalog()
     random, scales = catalog.random, normalize_rows((4.0 + np.arange(DIMENSION)[None]) ** -0.5)
     centers = scales * random.standard_normal((500, DIMENSION), np.float32)
@@ -126,15 +144,32 @@ def test_find_the_series_of_a_product_among_loose_categories(primary: Node, row_
 
     def sample_products(count):
         offsets = scales * random.standard_normal((count, DIMENSION), np.float32)
-        return normalize_rows(random.choice(centers, count) + 1.1 * offsets)
+        return normalize_rows(random.choice(centers, count) + offset_norm * offsets)
 
     vectors = sample_products(row_count)
     vectors[: 12 * len(series)] += np.repeat(series, 12, axis=0)
     vectors = random.permutation(normalize_rows(vectors))
-    load_index(primary, vectors, "COSINE")
-    queries = normalize_rows(sample_products(400) + random.choice(series, 400))
-    truths = (GroundTruth(vectors, range(row_count), part) for part in np.split(queries, 4))
-    assert np.mean([truth.measure_recall(primary) for truth in truths]) >= 0.95
+    queries = sample_products(LARGE_QUERY_COUNT) + random.choice(series, LARGE_QUERY_COUNT)
+    return measure_first_recall(primary, vectors, normalize_rows(queries), "COSINE")
+
+
+@pytest.mark.timeout(900)
+def test_find_the_series_of_a_product_among_loose_categories(primary: Node) -> None:
+    assert measure_series_recall(primary, 300_000) >= 0.95
+
+
+@pytest.mark.timeout(900)
+def test_find_the_series_of_a_product_among_over_524288_vectors(primary: Node) -> None:
+    recall = measure_series_recall(primary, 540_000)
+    assert recall >= 0.9
+    if recall < 0.95:
+        pytest.xfail("the mean recall of such graphs is only about 0.96")
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.xfail(reason="a large index scans only for outliers of compact cells", strict=False)
+def test_find_the_series_of_a_product_among_looser_categories(primary: Node) -> None:
+    assert measure_series_recall(primary, 540_000, 1.5) >= 0.95
 
 
 def test_find_the_matches_of_a_range_between_two_topics(primary: Node) -> None:

@@ -41,6 +41,7 @@ I had expected the query to stand out among the members of its cell. It does so 
 a kind of data more than a kind of query, and looser categories escape it.
 
 **Fix.** `is_outlier_of_compact_cell` applies the last rule to searches without a filter, or with one that accepts over half of the vectors. Under a narrower filter all hits are far.
+At 540,000 vectors, 1,200 first queries have 0.950 to 0.969 on 20 graphs, and had 0.764. So the promise holds there without slack. At 1.5M there is only the table's estimate.
 
 **Cost.**
 
@@ -56,4 +57,7 @@ A primary and a replica with other shard counts gave equal answers and scan coun
 
 **Open.** Above 2^21 vectors neither rule applies: the rule was measured only up to 2M, and at 19M each 0.1% of scans adds 6% to the marketplace's codes. Above 2^19, narrow filters and looser categories stay as they were.
 
-**Tests.** `test_find_the_series_of_a_product_among_*` in `tests/test_distant_clusters.py`. That of looser categories is expected to fail.
+**Tests.** `test_find_the_series_of_a_product_among_*` in `tests/test_distant_clusters.py`. That of looser categories has 0.91, and is expected to fail.
+
+With 400 queries, the test of 300,000 vectors had 0.957 to 0.977 on 14 graphs, near its limit of 0.95. With the second rule and 1,200 queries it has 0.964 to 0.980 on 21. They are now sent in one pipeline:
+between batches, calibration raised the effort so far that the test of 540,000 passed without the fix.
