@@ -365,7 +365,7 @@ released or checked; the commit after it restores 5ac28ac.
 - [A large routed read waited for memory that it held itself](routed-replies-wait-for-own-memory.md)
 - [A saturated disk counted as hung](saturated-disks-fail-routed-reads.md)
 - [A memory check stalled writes while it read a graph](scrub-stalls-writes.md)
-- [A product of a small series misses its series among loose categories (partly fixed)](series-among-loose-categories.md)
+- [A product of a small series misses its series among loose categories (open above 2^19 vectors)](series-among-loose-categories.md)
 - [A node that stopped failed the routed reads that were over 3 s old](stopping-node-fails-old-routed-reads.md)
 - [The benchmark of a sync spent minutes on its final check](sync-benchmark-checks-for-minutes.md)
 - [A node gave up an unreadable log for one that lacked its writes](unreadable-log-yields-to-old-disks.md)

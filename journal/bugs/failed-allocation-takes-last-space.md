@@ -8,4 +8,6 @@ Found by repeated runs of `test_lead_below_the_reserve_despite_a_backfill_of_lar
 
 **Fix.** `BlockFile::allocate_bytes` compares the size with the free blocks first. For root those include the reserved ones, so it refuses nothing that would have succeeded. The test then passed 200 times, 27 of them beside such a checkpoint.
 
+**A regression of that fix.** An independent tester (a model) ran a replica on a ramfs, which reports no blocks, and it could allocate nothing. Such a file system is now exempt (`test_save_on_a_replica_whose_file_system_reports_no_blocks`).
+
 **What remains.** A checkpoint whose first files fit, and whose later ones do not, holds the space of the first until it has failed.

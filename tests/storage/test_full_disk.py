@@ -23,11 +23,15 @@ BATCH_BYTES = 8 << 20
 
 
 @pytest.fixture
-def small_disk(tmp_path: Path) -> Iterator[Path]:
-    """A 320 MiB tmpfs. It is mounted in a child process's namespace, so it needs no privilege."""
+def small_disk(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Path]:
+    """A tmpfs, by default of 320 MiB.
+
+    It is mounted in a child process's namespace, so it needs no privilege.
+    """
     mount_point = tmp_path / "small-disk"
     mount_point.mkdir()
-    script = 'mount -t tmpfs -o size=320m tmpfs "$0" && echo mounted && exec cat'
+    size = getattr(request, "param", "320m")
+    script = f'mount -t tmpfs -o size={size} tmpfs "$0" && echo mounted && exec cat'
     command = [require_program("unshare"), "-Urm", "sh", "-c", script, str(mount_point)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
         assert holder.stdout is not None
@@ -457,6 +461,15 @@ def test_lead_below_the_reserve_despite_a_backfill_of_large_documents(
     primary.start(max_memory="1gb")
     cluster.wait_for_primary().execute("FLUSHALL")
     assert primary.execute("DBSIZE") == 0
+
+
+@pytest.mark.parametrize("small_disk", ["0"], indirect=True)
+def test_save_on_a_replica_whose_file_system_reports_no_blocks(
+    small_disk: Path, cluster: Cluster, primary: Node
+) -> None:
+    primary.execute("HSET", "key", "field", "value")
+    replica = cluster.start_replica(primary, data_dir=small_disk / "data").wait_until_serving()
+    assert replica.execute("SAVE")
 
 
 def test_flush_after_a_delete_has_reached_the_last_space(

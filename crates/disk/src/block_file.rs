@@ -183,13 +183,17 @@ impl BlockFile {
 
     /// Unlike `get_free_bytes`, it includes the blocks that are reserved for root, if this process may use them.
     fn count_allocatable_bytes(&self) -> u64 {
-        rustix::fs::fstatfs(&self.buffered).map_or(u64::MAX, |usage| {
-            let block_count = match rustix::process::geteuid().is_root() {
-                true => usage.f_bfree,
-                false => usage.f_bavail,
-            };
-            block_count.saturating_mul(usage.f_frsize as u64)
-        })
+        // A ramfs, and a tmpfs without a size, report no blocks at all.
+        let usage = rustix::fs::fstatfs(&self.buffered).ok();
+        usage
+            .filter(|usage| usage.f_blocks > 0)
+            .map_or(u64::MAX, |usage| {
+                let block_count = match rustix::process::geteuid().is_root() {
+                    true => usage.f_bfree,
+                    false => usage.f_bavail,
+                };
+                block_count.saturating_mul(usage.f_frsize as u64)
+            })
     }
 
     /// Zeroes a range and frees its whole blocks. Returns false, and changes nothing, if the file
