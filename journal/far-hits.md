@@ -176,6 +176,6 @@ I had expected the accepted share to be low in the failing searches. It is as of
 - **The farthest sixth of the `text` queries had 0.94 at `k` = 10** at 19M. With the later seeds, one run at 18M measured 0.968 ± 0.005. Their missing neighbors share a rare word with them and lie in other categories. Three more levels give 0.968 for four times the cost, 256 seeded
   cells 0.942, and a cell search 0.964. [Calibration](stable-calibration.md) raises the effort for them.
 - Brand names on real embeddings miss one or two neighbors each, which no observation predicts well: the best caught 40% of those misses in 5% of the ordinary queries.
-- [A series among loose categories](bugs/series-among-loose-categories.md) is missed above 2^21 vectors, and in some data above 2^19.
+- [A series among loose categories](bugs/series-among-loose-categories.md) is missed above 2^19 vectors.
 - Series queries in tight categories have 0.998 or more at 1M and 4M, with 300 first queries of each kind, and a scan for each that is not a product's own. They were not measured above that. Hits that are near by chance come nearer as an index grows, so the thresholds on the relative distance will catch fewer of them.
 - A search reads at least the vectors of its hits, which is 37 for the marketplace's mix of `k`. With 4 bits for each component it reads two to four times that, and a margin that is smaller by one standard deviation costs hard queries 0.01.

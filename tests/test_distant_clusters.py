@@ -136,7 +136,7 @@ def test_find_99_percent_of_a_range_near_the_mean_of_gaussian_clusters(primary: 
     assert measure_recall(queries) >= 0.99
 
 
-def measure_series_recall(primary, row_count, offset_norm=1.1):
+def measure_series_recall(primary, row_count):
     catalog = Catalog()
     random, scales = catalog.random, normalize_rows((4.0 + np.arange(DIMENSION)[None]) ** -0.5)
     centers = scales * random.standard_normal((500, DIMENSION), np.float32)
@@ -144,7 +144,7 @@ def measure_series_recall(primary, row_count, offset_norm=1.1):
 
     def sample_products(count):
         offsets = scales * random.standard_normal((count, DIMENSION), np.float32)
-        return normalize_rows(random.choice(centers, count) + offset_norm * offsets)
+        return normalize_rows(random.choice(centers, count) + 1.1 * offsets)
 
     vectors = sample_products(row_count)
     vectors[: 12 * len(series)] += np.repeat(series, 12, axis=0)
@@ -159,17 +159,9 @@ def test_find_the_series_of_a_product_among_loose_categories(primary: Node) -> N
 
 
 @pytest.mark.timeout(900)
+@pytest.mark.xfail(reason="only a small index scans for them", strict=False)
 def test_find_the_series_of_a_product_among_over_524288_vectors(primary: Node) -> None:
-    recall = measure_series_recall(primary, 540_000)
-    assert recall >= 0.9
-    if recall < 0.95:
-        pytest.xfail("the mean recall of such graphs is only about 0.96")
-
-
-@pytest.mark.timeout(900)
-@pytest.mark.xfail(reason="a large index scans only for outliers of compact cells", strict=False)
-def test_find_the_series_of_a_product_among_looser_categories(primary: Node) -> None:
-    assert measure_series_recall(primary, 540_000, 1.5) >= 0.95
+    assert measure_series_recall(primary, 540_000) >= 0.95
 
 
 def test_find_the_matches_of_a_range_between_two_topics(primary: Node) -> None:

@@ -1,4 +1,4 @@
-# A product of a small series misses its series among loose categories (partly fixed)
+# A product of a small series misses its series among loose categories (open above 2^19 vectors)
 
 **Found by** an independent tester (a model), whose part was the core.
 
@@ -22,7 +22,7 @@ At 4M a scan reads 80 times the codes of an ordinary search, so even the model w
 **Cost.** In such a small index, about 4% of the ordinary searches among loose categories scan. Another tester measured 2 to 2.7 times their codes at 400,000 vectors, and 1.4 to 1.9 times their CPU time.
 A query with unrelated noise of 0.7 of its norm scans in two thirds of the searches, at 2.7 times the CPU time and for no gain. It differs from a series query only in that no product shares its direction, which only the scan shows.
 
-## A second rule, up to 2^21 vectors
+## A second rule, which was reverted
 
 The observations above describe the query. These trials used 21, also of the nearest cell and its members, logged by an instrumented build. Each data set had 400 to 5,000 first queries at the default effort, and the table
 assumes that a scan misses nothing. The thresholds were fitted on the series data and `text` at 2M, except the limit on the radius, which also used `text` in 768 dimensions.
@@ -40,8 +40,8 @@ assumes that a scan misses nothing. The thresholds were fitted on the series dat
 I had expected the query to stand out among the members of its cell. It does so no more than a far `text` query. What differs is the cell: that of a far `text` query is wide or mixes topics. So the rule recognizes
 a kind of data more than a kind of query, and looser categories escape it.
 
-**Fix.** `is_outlier_of_compact_cell` applies the last rule to searches without a filter, or with one that accepts over half of the vectors. Under a narrower filter all hits are far.
-At 540,000 vectors, 1,200 first queries have 0.950 to 0.969 on 20 graphs, and had 0.764. So the promise holds there without slack. At 1.5M there is only the table's estimate.
+**Attempt.** Commit 6d7c03eb applied the last rule up to 2^21 vectors, to searches without a filter, or with one that accepts over half of the vectors. Under a narrower filter all hits are far.
+At 540,000 vectors, 1,200 first queries had 0.950 to 0.969 on 20 graphs, in place of 0.764. Looser categories had 0.91. At 1.5M there is only the table's estimate.
 
 **Cost.**
 
@@ -55,9 +55,9 @@ At 540,000 vectors, 1,200 first queries have 0.950 to 0.969 on 20 graphs, and ha
 The marketplace workload at 2M read 35,600, 34,700 and 32,000 codes for each search, and 36,400, 33,500 and 33,200 before, in alternating runs on one index.
 A primary and a replica with other shard counts gave equal answers and scan counts under writes, with each of the three metrics.
 
-**Open.** Above 2^21 vectors neither rule applies: the rule was measured only up to 2M, and at 19M each 0.1% of scans adds 6% to the marketplace's codes. Above 2^19, narrow filters and looser categories stay as they were.
+**Why it was reverted.** An independent tester (a model), whose part was this change, tried a plain Gaussian mixture, which none of the data sets above resembles. Its cells have a low dispersion, so the threshold fell to where
+ordinary members have their neighbors. At 540,000 vectors 15% of the ordinary searches scanned, and the mean search read 32,100 codes in place of 3,200. At 1M it was 20%, and 69,600 in place of 3,500. Their recall was 1.000 either way.
+A fit that also keeps the first rule's threshold on the hits was not tested on such data.
 
-**Tests.** `test_find_the_series_of_a_product_among_*` in `tests/test_distant_clusters.py`. That of looser categories has 0.91, and is expected to fail.
-
-With 400 queries, the test of 300,000 vectors had 0.957 to 0.977 on 14 graphs, near its limit of 0.95. With the second rule and 1,200 queries it has 0.964 to 0.980 on 21. They are now sent in one pipeline:
-between batches, calibration raised the effort so far that the test of 540,000 passed without the fix.
+**Tests.** `test_find_the_series_of_a_product_among_*` in `tests/test_distant_clusters.py`. That of 540,000 vectors is expected to fail.
+With 400 queries, that of 300,000 had 0.957 to 0.977 on 14 graphs, near its limit of 0.95, so it now has 1,200. They are sent in one pipeline: between batches, calibration raised the effort so far that the test of 540,000 passed.

@@ -277,7 +277,7 @@ impl SearchTask<'_> {
     }
 
     /// Returns, in ascending order, the live members of `cells` whose hashes are at most `max_hash`.
-    pub fn sample_members(&self, mut cells: Vec<CellId>, max_hash: u32) -> Vec<u32> {
+    fn sample_members(&self, mut cells: Vec<CellId>, max_hash: u32) -> Vec<u32> {
         let (rows, slot_count) = (self.rows, self.view.header.counts.slot_count);
         let Some(members) = self.graph.get_cell_members().filter(|_| !cells.is_empty()) else {
             return Vec::new();

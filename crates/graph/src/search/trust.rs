@@ -18,13 +18,12 @@ use super::near_cells::{ClusterCells, NearCell};
 use super::probe::{CodeProbe, ExactProbe, Probe};
 use super::task::SearchTask;
 use super::{Neighbor, RowReader, SearchMethod, SearchQuery, SearchScratch};
-use crate::cells::CellId;
 use crate::cells::centroids::Centroids;
 use crate::config::MAX_ROW_WIDTH;
 use crate::graph::View;
 use crate::{Graph, VectorSource};
 use std::mem::take;
-use vecgraft_distance::{CodeQuery, DistancePredictions, Measure};
+use vecgraft_distance::DistancePredictions;
 use vecgraft_model::SlotIndex;
 
 /// The nearest hits that are judged.
@@ -65,14 +64,6 @@ const MAX_EXCESS_PRODUCTS: [f32; 3] = [2.0, 0.9, 1.4];
 const MIN_OUTLIER_DISTANCE: f32 = 0.4;
 const MIN_OUTLIER_SQUARES: [f32; 2] = [1.2, 1.75];
 const MAX_OUTLIER_NODE_COUNT: u32 = 1 << 19;
-/// Among up to this many nodes, an outlier of a *compact* cell scans, with these thresholds on the relative distance
-/// and the centroid. The squared radius of such a cell is below this fraction of the background.
-const MAX_COMPACT_OUTLIER_NODE_COUNT: u32 = 1 << 21;
-const MIN_COMPACT_OUTLIER_DISTANCES: [f32; 2] = [0.36, 1.1];
-const MAX_COMPACT_CELL_SQUARE: f32 = 0.265;
-/// The threshold on its hits, in squared radii: a constant, and the factors on the relative distance and on the
-/// result of `measure_dispersion`. `journal/bugs/series-among-loose-categories.md` has the fit.
-const COMPACT_HIT_SQUARE_TERMS: [f32; 3] = [0.5, 1.75, 2.3];
 /// A traversal ends early for a scan if its hits are within this spread, as near as chance, and have this product.
 const MAX_EARLY_SPREAD: f32 = 0.7;
 const MAX_EARLY_EXCESS_PRODUCT: f32 = 4.0;
@@ -113,10 +104,7 @@ pub enum Escalation {
 /// What a search has looked for.
 #[derive(Clone, Copy, PartialEq)]
 pub enum SearchGoal {
-    /// The nearest of all nodes, or of the matches of a filter that accepts most.
     Nearest,
-    /// The nearest matches of another filter.
-    FewMatches,
     /// The nearest matches of a filter that accepts most nodes, but none near the query.
     OtherClusters,
     /// All nodes within this radius.
@@ -362,32 +350,6 @@ impl Observation {
             && check_nearest_cell(probe, (graph, view), hits, is_far) == Some(true)
     }
 
-    /// Like `is_query_outlier`, if the nearest cell is compact. Far fewer ordinary queries qualify.
-    fn is_outlier_of_compact_cell(
-        &self,
-        probe: CodeProbe<'_>,
-        task: &SearchTask<'_>,
-        (hits, distance): (&[Neighbor], f32),
-    ) -> bool {
-        let (view, relative_distance) = (task.view, self.relative_distance);
-        let centroids = &view.cells.centroids;
-        let [constant, distance_factor, dispersion_factor] = COMPACT_HIT_SQUARE_TERMS;
-        let is_far = |near: &NearCell| {
-            let radius = near.get_outer_radius(centroids, centroids.estimate_typical_radius());
-            let [centroid_square, hit_square] = (near.compute_squares(probe, centroids, distance))
-                .map(|square| square / (radius * radius));
-            let min_square = constant + distance_factor * relative_distance;
-            centroid_square > MIN_COMPACT_OUTLIER_DISTANCES[1]
-                && relative_distance < MAX_COMPACT_CELL_SQUARE * hit_square
-                && (task.measure_dispersion(probe, near.cell)).is_some_and(|dispersion| {
-                    hit_square > min_square + dispersion_factor * dispersion
-                })
-        };
-        view.header.counts.live_count <= MAX_COMPACT_OUTLIER_NODE_COUNT
-            && relative_distance > MIN_COMPACT_OUTLIER_DISTANCES[0]
-            && check_nearest_cell(probe, (task.graph, view), hits, is_far) == Some(true)
-    }
-
     /// Returns whether the query is far from its nearest centroid, and far more so from its hits.
     fn is_query_unusual(&self, probe: CodeProbe<'_>, centroids: &Centroids) -> bool {
         let is_far = |near: &NearCell| {
@@ -402,21 +364,6 @@ impl Observation {
 }
 
 impl SearchTask<'_> {
-    /// Returns the interquartile range of the squared distances of the members of `cell` from its centroid, as a
-    /// fraction of their median. It is high if the cell mixes clusters.
-    fn measure_dispersion(&self, probe: CodeProbe<'_>, cell: CellId) -> Option<f32> {
-        let nodes = self.sample_members(vec![cell], u32::MAX);
-        let (mut query, mut squares) = (CodeQuery::default(), Vec::new());
-        query.set_code(self.view.cells.centroids.get_code(cell.into()), Measure::L2);
-        probe.prefetch_nodes(&nodes);
-        (self.rows).estimate_distances(probe.codes, &query, &nodes, &mut squares);
-        probe.count_reads(nodes.len());
-        squares.sort_unstable_by(f32::total_cmp);
-        let get_quartile = |index: usize| squares.get(squares.len() * index / 4);
-        let median = get_quartile(2).filter(|&&median| median > 0.0)?;
-        Some((get_quartile(3)? - get_quartile(1)?) / median)
-    }
-
     /// Returns whether the sorted `candidates` of an unfinished traversal already show that a scan will follow it.
     pub fn is_query_clearly_foreign(
         &self,
@@ -482,10 +429,9 @@ impl Graph {
             let has_scanned = scratch.work.method >= Some(SearchMethod::CodeScan);
             let is_cell_search = scratch.work.method == Some(SearchMethod::CellSearch);
             let live_count = self.read_view(query.pinned).header.counts.live_count;
-            let goal = match candidate_count > live_count as usize / 2 {
-                true if is_cell_search => SearchGoal::OtherClusters,
-                true => SearchGoal::Nearest,
-                false => SearchGoal::FewMatches,
+            let goal = match is_cell_search && candidate_count > live_count as usize / 2 {
+                true => SearchGoal::OtherClusters,
+                false => SearchGoal::Nearest,
             };
             let hits = take(&mut scratch.ranking.neighbors);
             let escalation = match is_answered {
@@ -639,11 +585,6 @@ impl Graph {
             || scratch.work.method != Some(SearchMethod::CellSearch)
                 && code_probe
                     .is_some_and(|probe| observation.is_query_outlier(probe, (self, view), judged))
-            || goal == SearchGoal::Nearest
-                && code_probe.is_some_and(|probe| {
-                    let task = &self.create_task(view, None, query);
-                    observation.is_outlier_of_compact_cell(probe, task, judged)
-                })
         {
             Escalation::Scan
         } else if is_isolated {
