@@ -194,7 +194,10 @@ def test_show_a_cursor_only_to_its_user(endpoint: Node) -> None:
             reply = client.execute("FT.CURSOR", subcommand, "i", cursor_id)
             assert "Cursor not found" in reply.message
     with connect_as(endpoint, "read-only") as client:
-        assert client.execute("FT.CURSOR", "READ", "i", cursor_id)[1] == cursor_id
+        # The other user has neither advanced nor closed the cursor: two of three rows remain.
+        _, next_id = client.execute("FT.CURSOR", "READ", "i", cursor_id)
+        assert next_id != 0
+        assert client.execute("FT.CURSOR", "READ", "i", next_id)[1] == 0
 
 
 def test_apply_a_demotion_and_a_removal_to_open_connections(
