@@ -50,15 +50,18 @@ def check_recall(primary, vectors, queries, metric="COSINE", neighbor_count=100)
 
 
 def measure_first_recall(primary, vectors, queries, metric):
-    """Returns the Euclidean recall@10. One pipeline sends all queries before calibration reacts."""
+    """Returns the Euclidean recall@10. One pipeline leaves calibration little time to react."""
     load_index(primary, vectors, metric)
     replies = execute_commands(primary, (build_knn_command(10, query) for query in queries))
     half_squares, found_count = (vectors**2).sum(axis=1) / 2, 0
+    stored_keys = {f"d:{row}" for row in range(len(vectors))}
     for start in range(0, len(queries), QUERY_COUNT):
         batch = slice(start, start + QUERY_COUNT)
         for products, reply in zip(queries[batch] @ vectors.T, replies[batch], strict=True):
             expected_keys = {f"d:{row}" for row in (half_squares - products).argpartition(10)[:10]}
-            found_count += len(expected_keys.intersection(parse_answer(reply).keys))
+            keys = parse_answer(reply).keys
+            assert len(keys) == len(stored_keys.intersection(keys)) == 10
+            found_count += len(expected_keys.intersection(keys))
     return found_count / (10 * len(queries))
 
 

@@ -31,4 +31,6 @@ def test_read_a_tenth_of_the_matches_in_a_search_beside_clusters(primary: Node) 
     execute_commands(primary, (build_knn_command(10, query, "@n:[0 50000]") for query in queries))
 
     # A search reads about 13,000 vectors, and one within a cluster about 900.
-    assert int(primary.get_info("stats")["search_vector_read_count"]) < 5000 * len(queries)
+    stats = primary.get_info("stats")
+    assert int(stats["search_vector_read_count"]) < 5000 * len(queries)
+    assert int(stats["search_code_read_count"]) < 25_000 * len(queries)
