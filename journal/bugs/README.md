@@ -386,3 +386,4 @@ released or checked; the commit after it restores 5ac28ac.
 - [A backup needs more memory for its redo than its source ever used](slow-backup-exceeds-memory-in-redo.md)
 - [`FT.AGGREGATE` sorts the distance of an unnamed range as text](unnamed-range-sorts-as-text.md)
 - [The backfill of a very wide hash stalled writes](wide-hash-stalls-backfill.md)
+- [The primary of two voters accepts no write after the other has synced again](primary-of-two-voters-hangs.md)
