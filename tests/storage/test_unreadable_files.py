@@ -128,16 +128,7 @@ def test_start_a_replica_with_an_unreadable_file(
     keys.check_node(replica.start())
 
 
-RARE_PIPELINE_HANG = pytest.mark.xfail(
-    reason="the primary of two voters can hang while the other syncs again",
-    strict=False,
-    raises=AssertionError,
-)
-
-
-@pytest.mark.parametrize(
-    "shard_counts", [pytest.param((4, 2), marks=RARE_PIPELINE_HANG), (4, 2, 7)]
-)
+@pytest.mark.parametrize("shard_counts", [(4, 2), (4, 2, 7)])
 def test_start_all_voters_while_one_has_an_unreadable_manifest(
     cluster: Cluster, shard_counts: tuple[int, ...]
 ) -> None:

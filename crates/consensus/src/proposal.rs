@@ -128,6 +128,11 @@ pub async fn propose(
         while !has_available_quorum(&session) {
             sleep(RETRY_INTERVAL).await;
             check_write_quorum(context)?;
+            // A later session may have the quorum, which this one then never gets.
+            let current = context.get_session();
+            if !current.is_some_and(|current| std::sync::Arc::ptr_eq(&current, &session)) {
+                return Err(ProposeError::NotLeader);
+            }
         }
     }
     let _guard = session.proposal_lock.read().await;
